@@ -1,0 +1,121 @@
+package org.dunmore.weft.core.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** A growable buffer for big-endian integers, LEB128 varints and length-prefixed values. */
+public final class ByteWriter {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] buffer;
+    private int size;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        buffer = new byte[initialCapacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the backing array, valid up to {@link #size()} until the next write. */
+    public byte[] getBuffer() {
+        return buffer;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public ByteWriter writeByte(int value) {
+        ensureCapacity(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    public ByteWriter writeInt(int value) {
+        ensureCapacity(Integer.BYTES);
+        INTS.set(buffer, size, value);
+        size += Integer.BYTES;
+        return this;
+    }
+
+    public ByteWriter writeLong(long value) {
+        ensureCapacity(Long.BYTES);
+        LONGS.set(buffer, size, value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    /** Writes {@code value} as an unsigned LEB128 integer. */
+    public ByteWriter writeVarint(long value) {
+        ensureCapacity(10);
+        long remainder = value;
+        while ((remainder & ~0x7FL) != 0) {
+            buffer[size++] = (byte) (remainder | 0x80);
+            remainder >>>= 7;
+        }
+        buffer[size++] = (byte) remainder;
+        return this;
+    }
+
+    /** Writes {@code value} as a zigzag-encoded varint. */
+    public ByteWriter writeSignedVarint(long value) {
+        return writeVarint((value << 1) ^ (value >> 63));
+    }
+
+    public ByteWriter writeBytes(byte[] bytes) {
+        return writeBytes(bytes, 0, bytes.length);
+    }
+
+    public ByteWriter writeBytes(byte[] bytes, int offset, int length) {
+        ensureCapacity(length);
+        System.arraycopy(bytes, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    /** Writes a varint length, then {@code bytes}. */
+    public ByteWriter writeSizedBytes(byte[] bytes) {
+        return writeVarint(bytes.length).writeBytes(bytes);
+    }
+
+    /** Writes a varint length, then the UTF-8 encoding of {@code text}. */
+    public ByteWriter writeString(String text) {
+        return writeSizedBytes(text.getBytes(UTF_8));
+    }
+
+    /** Writes a varint count, then each element. */
+    public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<T, ByteWriter> elementWriter) {
+        writeVarint(elements.size());
+        for (T element : elements) {
+            elementWriter.accept(element, this);
+        }
+        return this;
+    }
+
+    private void ensureCapacity(int additionalBytes) {
+        if (additionalBytes > buffer.length - size) {
+            buffer = Arrays.copyOf(buffer, Math.max(size + additionalBytes, buffer.length * 2));
+        }
+    }
+}

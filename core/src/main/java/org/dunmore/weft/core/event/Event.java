@@ -1,0 +1,34 @@
+package org.dunmore.weft.core.event;
+
+import org.dunmore.weft.core.crypto.ServerKey;
+
+/**
+ * An event as it is hashed and exchanged. {@link EventCodec} creates instances and computes {@code id}.
+ *
+ * @param roomReference the ID of the room's create event; {@link EventId#ZERO} in the create event itself
+ * @param sequence the 1-based index in the origin's chain
+ * @param previous the origin's previous event in the room; {@link EventId#ZERO} if {@code sequence} is 1
+ * @param parents the further parents, ascending and without {@code previous}
+ * @param timestamp milliseconds since the Unix epoch by the origin's clock
+ */
+public record Event(
+        EventId id,
+        EventId roomReference,
+        ServerKey origin,
+        int sequence,
+        EventId previous,
+        EventId[] parents,
+        long timestamp,
+        EventBody body) {
+    public static final int MAX_PARENTS = 64;
+    public static final long MAX_TIMESTAMP = (1L << 53) - 1;
+
+    /** Returns whether this is the event without parents from which the room's ID derives. */
+    public boolean isRoot() {
+        return roomReference.equals(EventId.ZERO);
+    }
+
+    public RoomId getRoomId() {
+        return new RoomId(isRoot() ? id : roomReference);
+    }
+}

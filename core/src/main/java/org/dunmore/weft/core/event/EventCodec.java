@@ -1,0 +1,157 @@
+package org.dunmore.weft.core.event;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+
+/** The canonical encoding of events and its well-formedness rules (docs/protocol.md). Not thread-safe. */
+public final class EventCodec {
+    public static final int FORMAT_VERSION = 1;
+
+    private static final byte[] SIGNATURE_CONTEXT = "weft event v1\0".getBytes(UTF_8);
+
+    private final Sha256 sha256 = new Sha256();
+    private final ByteWriter scratch = new ByteWriter(1024);
+
+    /** Returns the bytes that an origin signs for the event {@code id}. */
+    public static byte[] getSignedBytes(EventId id) {
+        return new ByteWriter()
+                .writeBytes(SIGNATURE_CONTEXT)
+                .writeBytes(id.toBytes())
+                .toByteArray();
+    }
+
+    /**
+     * Creates an event and computes its ID. Sorts {@code parents} in place.
+     *
+     * @throws MalformedDataException if a field breaks a rule that needs no other event to check
+     */
+    public Event createEvent(
+            EventId roomReference,
+            ServerKey origin,
+            int sequence,
+            EventId previous,
+            EventId[] parents,
+            long timestamp,
+            EventBody body) {
+        Arrays.sort(parents);
+        validateLinks(roomReference, sequence, previous, parents);
+        validateBody(roomReference, body);
+        require(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
+        writeFields(roomReference, origin, sequence, previous, parents, timestamp, body);
+        EventId id = EventId.read(new ByteReader(sha256.hash(scratch.getBuffer(), 0, scratch.size())));
+        return new Event(id, roomReference, origin, sequence, previous, parents, timestamp, body);
+    }
+
+    public byte[] encode(Event event) {
+        writeFields(
+                event.roomReference(),
+                event.origin(),
+                event.sequence(),
+                event.previous(),
+                event.parents(),
+                event.timestamp(),
+                event.body());
+        return scratch.toByteArray();
+    }
+
+    /** Decodes a canonical encoding, and checks {@code content} against its content hash. */
+    public Event decode(byte[] encoded, byte[] content) {
+        ByteReader reader = new ByteReader(encoded);
+        require(reader.readByte() == FORMAT_VERSION, "unsupported event format version");
+        EventId roomReference = EventId.read(reader);
+        ServerKey origin = ServerKey.read(reader);
+        int sequence = reader.readVarint();
+        EventId previous = EventId.read(reader);
+        EventId[] parents = reader.readList(Event.MAX_PARENTS, "parent count", EventId::read)
+                .toArray(EventId[]::new);
+        String sender = reader.readString(Identifiers.MAX_BYTES, "sender length");
+        String type = reader.readString(Identifiers.MAX_BYTES, "type length");
+        String stateKey = reader.readBoolean() ? reader.readString(Identifiers.MAX_BYTES, "state key length") : null;
+        Event event = createEvent(
+                roomReference,
+                origin,
+                sequence,
+                previous,
+                parents,
+                reader.readLong(),
+                new EventBody(sender, type, stateKey, content));
+        require(Arrays.equals(encoded, scratch.toByteArray()), "encoding is not canonical or content hash differs");
+        return event;
+    }
+
+    private void writeFields(
+            EventId roomReference,
+            ServerKey origin,
+            int sequence,
+            EventId previous,
+            EventId[] parents,
+            long timestamp,
+            EventBody body) {
+        scratch.clear();
+        scratch.writeByte(FORMAT_VERSION);
+        roomReference.write(scratch);
+        origin.write(scratch);
+        scratch.writeVarint(sequence);
+        previous.write(scratch);
+        scratch.writeVarint(parents.length);
+        for (EventId parent : parents) {
+            parent.write(scratch);
+        }
+        writeIdentifier(body.sender());
+        writeIdentifier(body.type());
+        String stateKey = body.stateKey();
+        scratch.writeBoolean(stateKey != null);
+        if (stateKey != null) {
+            writeIdentifier(stateKey);
+        }
+        scratch.writeLong(timestamp).writeBytes(sha256.hash(body.content(), 0, body.content().length));
+    }
+
+    private void writeIdentifier(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        require(bytes.length <= Identifiers.MAX_BYTES, "sender, type or state key exceeds 255 bytes");
+        scratch.writeSizedBytes(bytes);
+    }
+
+    private static void validateLinks(EventId roomReference, int sequence, EventId previous, EventId[] parents) {
+        require(parents.length <= Event.MAX_PARENTS, "event has more than 64 parents");
+        require(sequence >= 1, "sequence is below 1");
+        require((sequence == 1) == previous.equals(EventId.ZERO), "previous must be absent exactly at sequence 1");
+        require(
+                roomReference.equals(EventId.ZERO) == (sequence == 1 && parents.length == 0),
+                "room ID must be absent exactly in an event without parents");
+        EventId lastParent = EventId.ZERO;
+        for (EventId parent : parents) {
+            require(!parent.equals(lastParent) && !parent.equals(previous), "event cites a parent twice or cites zero");
+            lastParent = parent;
+        }
+    }
+
+    private static void validateBody(EventId roomReference, EventBody body) {
+        require(body.content().length <= EventBody.MAX_CONTENT_BYTES, "content exceeds 65536 bytes");
+        if (body.isMerge()) {
+            require(
+                    body.type().isEmpty() && !body.isState() && body.content().length == 0,
+                    "an event without a sender must have no type, state key or content");
+        } else {
+            require(!body.type().isEmpty(), "type is empty");
+        }
+        if (roomReference.equals(EventId.ZERO)) {
+            require(
+                    body.type().equals(EventTypes.CREATE) && "".equals(body.stateKey()),
+                    "an event without parents must be m.room.create with an empty state key");
+        }
+    }
+
+    private static void require(boolean condition, String violation) {
+        if (!condition) {
+            throw new MalformedDataException(violation);
+        }
+    }
+}

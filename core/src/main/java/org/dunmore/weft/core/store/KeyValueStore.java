@@ -1,0 +1,43 @@
+package org.dunmore.weft.core.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map of byte strings, used from one thread.
+ *
+ * <p>Reads see all earlier writes at once. The owner of the store commits writes between tasks, atomically and in
+ * order, so a crash keeps a prefix of whole tasks. Callers must not modify an array after they pass or receive it, or
+ * write during a scan.
+ */
+public interface KeyValueStore {
+    byte @Nullable [] get(byte[] key);
+
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    /** Visits keys from {@code startKey} up to but excluding {@code endKey}, ascending as unsigned bytes. */
+    void scan(byte[] startKey, byte[] endKey, Visitor visitor);
+
+    /** Visits the same range as {@link #scan}, descending. */
+    void scanBackward(byte[] startKey, byte[] endKey, Visitor visitor);
+
+    /** Visits the keys that start with {@code prefix}, ascending. */
+    default void scanPrefix(byte[] prefix, Visitor visitor) {
+        int length = prefix.length;
+        while (prefix[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        byte[] endKey = Arrays.copyOf(prefix, length);
+        endKey[length - 1]++;
+        scan(prefix, endKey, visitor);
+    }
+
+    /** Receives the entries of a scan. */
+    @FunctionalInterface
+    interface Visitor {
+        /** Returns false to stop the scan. */
+        boolean visit(byte[] key, byte[] value);
+    }
+}

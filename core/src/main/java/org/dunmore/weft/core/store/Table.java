@@ -1,0 +1,55 @@
+package org.dunmore.weft.core.store;
+
+import org.dunmore.weft.core.codec.ByteWriter;
+
+/** The key spaces of a {@link KeyValueStore}. A key starts with its table's prefix byte, which never changes. */
+public enum Table {
+    // Server: 0x01-0x0F
+    FORMAT_VERSION(0x01),
+
+    // Event graph: 0x10-0x1F
+    ROOMS(0x10),
+    ROWS(0x11),
+    LARGE_CONTENT(0x12),
+    CHECKPOINTS(0x13),
+    ORIGINS(0x14),
+    ID_INDEX(0x15),
+    BRANCH_INDEX(0x16),
+    BRANCHES(0x17),
+
+    // State: 0x20-0x2F
+    STATE_EVENTS(0x20),
+
+    // View: 0x30-0x3F
+    REDACTIONS(0x30),
+
+    // Federation: 0x40-0x4F
+    DESCRIPTORS(0x40),
+    REVOCATIONS(0x41),
+    INBOUND_INVITES(0x42),
+    DELIVERED_INVITES(0x43),
+    HANDED_OVER_ROOMS(0x44),
+
+    // Client API: 0x50-0x7F
+    ACCOUNTS(0x50);
+
+    private final int prefix;
+
+    Table(int prefix) {
+        this.prefix = prefix;
+    }
+
+    /** Returns a writer that holds this table's prefix, for the caller to append the rest of the key. */
+    public ByteWriter startKey() {
+        return new ByteWriter(32).writeByte(prefix);
+    }
+
+    /** Returns the key made of this table's prefix and {@code parts}, which sort numerically if not negative. */
+    public byte[] createKey(int... parts) {
+        ByteWriter key = startKey();
+        for (int part : parts) {
+            key.writeInt(part);
+        }
+        return key.toByteArray();
+    }
+}

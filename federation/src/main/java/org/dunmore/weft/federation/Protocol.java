@@ -1,0 +1,46 @@
+package org.dunmore.weft.federation;
+
+import java.util.List;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+
+/**
+ * The federation protocol as a state machine without I/O or threads. One thread calls the input methods, then
+ * {@link #poll()}, then performs {@link #drainEffects()}. Input for an unknown connection ID is ignored.
+ */
+public interface Protocol {
+    /** The TLS application protocol name, which carries the wire format version. */
+    String APPLICATION_PROTOCOL = "weft/1";
+
+    /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
+    int MAX_FRAME_BYTES = 512 * 1024;
+
+    /** Reports that TCP connected, with the round-trip time of its handshake. */
+    void onDialed(long connectionId, int roundTripMillis);
+
+    /** Reports that TLS completed on a dialed connection. */
+    void onSecured(long connectionId, ServerCertificate certificate);
+
+    /** Reports an inbound connection that completed TLS, and returns its ID. */
+    long onAccepted(ServerCertificate certificate, int roundTripMillis);
+
+    void onFrame(long connectionId, byte[] frame);
+
+    /** Reports that the socket took a frame of {@code frameBytes}, length prefix excluded. */
+    void onWritten(long connectionId, int frameBytes);
+
+    void onClosed(long connectionId);
+
+    void onSynced(long token);
+
+    /** While false, the protocol stores no events from peers. */
+    void setStorageAvailable(boolean available);
+
+    /**
+     * Runs due timers and one bounded slice of queued work. Call it after input and after any local write to a room.
+     *
+     * @return milliseconds until the next call is due; 0 if work remains, which should follow a pass over the sockets
+     */
+    long poll();
+
+    List<Effect> drainEffects();
+}

@@ -1,0 +1,24 @@
+package org.dunmore.weft.federation;
+
+/** A request to another server failed. */
+public final class RemoteFailureException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    /** Why the request failed. */
+    public enum Reason {
+        UNREACHABLE,
+        NOT_FOUND,
+        FORBIDDEN
+    }
+
+    private final Reason reason;
+
+    public RemoteFailureException(Reason reason, String message) {
+        super(message);
+        this.reason = reason;
+    }
+
+    public Reason getReason() {
+        return reason;
+    }
+}

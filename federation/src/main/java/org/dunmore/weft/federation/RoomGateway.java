@@ -1,0 +1,48 @@
+package org.dunmore.weft.federation;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+
+/** What the client API needs from federation. Futures complete on the protocol's thread, by a timeout at the latest. */
+public interface RoomGateway {
+    /**
+     * Completes when this server may author events in {@code roomId}. After a start that waits briefly for peers to
+     * return this server's own chain; otherwise it is already complete. It never fails.
+     */
+    CompletableFuture<Void> prepareSend(RoomId roomId);
+
+    /**
+     * Completes when this server holds the room's history, so that the caller can author the join of {@code userId}.
+     * It is already complete if a local user is joined. Fails with {@link RemoteFailureException}.
+     *
+     * @param candidateServers servers to ask first; an inviting server and connected peers are asked too
+     */
+    CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers);
+
+    /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
+    List<RemoteInvite> getInvites(String userId);
+
+    /** Deletes a remote invite, after the user has joined or declined. */
+    void deleteInvite(String userId, RoomId roomId);
+
+    /** Registers a callback that receives the user ID whenever {@link #getInvites} changes. */
+    void addInviteListener(Consumer<String> listener);
+
+    /** Sends an opaque request of at most 4 KiB to another server. Fails with {@link RemoteFailureException}. */
+    CompletableFuture<byte[]> query(String serverName, byte[] request);
+
+    /** Sets the function from a peer's name and request to the response, which is at most 256 KiB. */
+    void setQueryHandler(BiFunction<String, byte[], byte[]> handler);
+
+    /**
+     * An invite to a room whose history this server does not follow.
+     *
+     * @param strippedState the room's description and, last, the invite itself; the content is not validated
+     */
+    record RemoteInvite(RoomId roomId, EventId eventId, List<EventBody> strippedState) {}
+}
