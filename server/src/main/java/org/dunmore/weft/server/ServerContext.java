@@ -1,0 +1,18 @@
+package org.dunmore.weft.server;
+
+import io.netty.channel.EventLoop;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.CommitGate;
+
+/** What the HTTP APIs use of a running server. All of it belongs to the thread of {@code eventLoop}. */
+public record ServerContext(
+        ServerConfig config,
+        String serverName,
+        EventLoop eventLoop,
+        KeyValueStore store,
+        RoomGateway gateway,
+        TimeSource time,
+        CommitGate commitGate) {}

@@ -1,0 +1,61 @@
+package org.dunmore.weft.server.config;
+
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.function.Function;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.crypto.TrustRoot;
+
+/** Keys and certificates as PEM files (RFC 7468). Writing never overwrites. Failures are {@link ConfigException}s. */
+public final class PemFiles {
+    public static final String CERTIFICATE = "CERTIFICATE";
+    public static final String PRIVATE_KEY = "PRIVATE KEY";
+
+    private PemFiles() {}
+
+    /** Writes {@code CertificateAuthority.createRootCertificate()} or {@code ServerCertificate.encoded()}. */
+    public static void writeCertificate(Path file, byte[] der) {
+        TextFiles.createPublic(file, encode(CERTIFICATE, der));
+    }
+
+    /** Writes {@code key} with mode 0600. */
+    public static void writePrivateKey(Path file, SigningKey key) {
+        TextFiles.createSecret(file, encode(PRIVATE_KEY, key.toPkcs8()));
+    }
+
+    public static TrustRoot readTrustRoot(ServerConfig config) {
+        return read(config.rootCertificateFile(), "root_certificate_file", CERTIFICATE, TrustRoot::fromCertificate);
+    }
+
+    public static ServerIdentity readIdentity(ServerConfig config, TrustRoot trustRoot) {
+        ServerCertificate certificate =
+                read(config.certificateFile(), "certificate_file", CERTIFICATE, trustRoot::verify);
+        SigningKey key = read(
+                config.keyFile(), "key_file", PRIVATE_KEY, pkcs8 -> SigningKey.fromPkcs8(pkcs8, certificate.key()));
+        return new ServerIdentity(certificate, key);
+    }
+
+    /** Decodes the first block of {@code file} with {@code label}. An error calls the file {@code description}. */
+    public static <T> T read(Path file, String description, String label, Function<byte[], T> decoder) {
+        String text = TextFiles.read(file, description);
+        String header = "-----BEGIN " + label + "-----";
+        int start = text.indexOf(header);
+        int end = text.indexOf("-----END " + label + "-----", start);
+        if (start < 0 || end < start + header.length()) {
+            throw new ConfigException(description + " " + file + " has no complete \"" + header + "\" block");
+        }
+        try {
+            return decoder.apply(Base64.getMimeDecoder().decode(text.substring(start + header.length(), end)));
+        } catch (MalformedDataException | IllegalArgumentException e) {
+            throw new ConfigException(description + " " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    public static String encode(String label, byte[] bytes) {
+        String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
+        return "-----BEGIN " + label + "-----\n" + lines + "\n-----END " + label + "-----\n";
+    }
+}

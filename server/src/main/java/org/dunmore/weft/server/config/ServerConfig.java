@@ -1,0 +1,93 @@
+package org.dunmore.weft.server.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a server's TOML file, with absolute paths. docs/operations.md describes each setting. */
+public record ServerConfig(
+        Path dataDirectory,
+        Path rootCertificateFile,
+        Path certificateFile,
+        Path keyFile,
+        Federation federation,
+        Client client,
+        Admin admin) {
+
+    /** Reads and validates {@code file}. Throws {@link ConfigException}. */
+    public static ServerConfig load(Path file) {
+        TomlTable root = TomlTable.read(file);
+        ServerConfig config = new ServerConfig(
+                root.getPath("data_directory", "data"),
+                root.getPath("root_certificate_file", "root.crt"),
+                root.getPath("certificate_file", "server.crt"),
+                root.getPath("key_file", "server.key"),
+                Federation.read(root.getTable("federation")),
+                Client.read(root.getTable("client")),
+                Admin.read(root.getTable("admin")));
+        root.rejectUnknownSettings();
+        return config;
+    }
+
+    /** The {@code [federation]} table. */
+    public record Federation(
+            InetSocketAddress listen,
+            List<String> addresses,
+            List<String> seeds,
+            String site,
+            boolean metered,
+            String dissemination) {
+        private static Federation read(TomlTable table) {
+            return new Federation(
+                    table.getListenAddress("listen", "0.0.0.0:8448"),
+                    table.getAddresses("addresses"),
+                    table.getAddresses("seeds"),
+                    table.getString("site", ""),
+                    table.getBoolean("metered", false),
+                    table.getString("dissemination", ""));
+        }
+    }
+
+    /**
+     * The {@code [client]} table.
+     *
+     * @param tls null for plain HTTP
+     */
+    public record Client(
+            InetSocketAddress listen,
+            Registration registration,
+            boolean rateLimit,
+            @Nullable ClientTls tls) {
+        private static Client read(TomlTable table) {
+            boolean hasTls = table.has("tls_certificate_file") || table.has("tls_key_file");
+            return new Client(
+                    table.getListenAddress("listen", "0.0.0.0:8008"),
+                    table.getEnum("registration", Registration.CLOSED),
+                    table.getBoolean("rate_limit", true),
+                    hasTls
+                            ? new ClientTls(
+                                    table.getRequiredPath("tls_certificate_file"),
+                                    table.getRequiredPath("tls_key_file"))
+                            : null);
+        }
+    }
+
+    /** The PEM files with which the client API serves HTTPS. */
+    public record ClientTls(Path certificateFile, Path keyFile) {}
+
+    /** Who may create an account through the client API. */
+    public enum Registration {
+        CLOSED,
+        TOKEN,
+        OPEN
+    }
+
+    /** The {@code [admin]} table. */
+    public record Admin(InetSocketAddress listen, Path tokenFile) {
+        private static Admin read(TomlTable table) {
+            return new Admin(
+                    table.getListenAddress("listen", "127.0.0.1:8009"), table.getPath("token_file", "admin.token"));
+        }
+    }
+}

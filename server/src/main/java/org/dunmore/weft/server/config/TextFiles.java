@@ -1,0 +1,60 @@
+package org.dunmore.weft.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Reads and creates the operator's small UTF-8 files. Failures are {@link ConfigException}s that name the file. */
+public final class TextFiles {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private TextFiles() {}
+
+    /** Returns the text of {@code file}. An error message calls the file {@code description}. */
+    public static String read(Path file, String description) {
+        try {
+            String text = Files.readString(file);
+            return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+        } catch (IOException e) {
+            throw new ConfigException("cannot read " + description + " " + file + ": " + describeFailure(e), e);
+        }
+    }
+
+    /** Creates a file that everyone may read. Never overwrites. */
+    public static void createPublic(Path file, String text) {
+        createFile(file, text, "rw-r--r--");
+    }
+
+    /** Creates a file with mode 0600. Never overwrites. */
+    public static void createSecret(Path file, String text) {
+        createFile(file, text, "rw-------");
+    }
+
+    private static void createFile(Path file, String text, String permissions) {
+        try {
+            Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+            Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        } catch (IOException e) {
+            throw new ConfigException("cannot create " + file + ": " + describeFailure(e), e);
+        }
+    }
+
+    private static String describeFailure(IOException failure) {
+        return switch (failure) {
+            case NoSuchFileException _ -> "no such file";
+            case AccessDeniedException _ -> "permission denied";
+            case FileAlreadyExistsException _ -> "it already exists";
+            case CharacterCodingException _ -> "it is not UTF-8 text";
+            default -> String.valueOf(failure.getMessage());
+        };
+    }
+}

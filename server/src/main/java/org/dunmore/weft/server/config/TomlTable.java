@@ -1,0 +1,144 @@
+package org.dunmore.weft.server.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Typed access to one table of a TOML file. Every error names the file and the setting. */
+final class TomlTable {
+    private final Path file;
+    private final String namePrefix;
+    private final JsonNode values;
+    private final Set<String> knownKeys = new LinkedHashSet<>();
+    private final List<TomlTable> children = new ArrayList<>();
+
+    private TomlTable(Path file, String namePrefix, JsonNode values) {
+        this.file = file;
+        this.namePrefix = namePrefix;
+        this.values = values;
+    }
+
+    static TomlTable read(Path file) {
+        try {
+            return new TomlTable(file, "", new TomlMapper().readTree(TextFiles.read(file, "configuration file")));
+        } catch (JacksonException e) {
+            String line =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            throw new ConfigException(file + line + ": invalid TOML: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    boolean has(String key) {
+        knownKeys.add(key);
+        return values.has(key);
+    }
+
+    TomlTable getTable(String key) {
+        TomlTable table = new TomlTable(file, key + ".", getValue(key, JsonNode::isObject, "a table"));
+        children.add(table);
+        return table;
+    }
+
+    String getString(String key, String defaultValue) {
+        return has(key)
+                ? getValue(key, JsonNode::isString, "a string in quotes").asString()
+                : defaultValue;
+    }
+
+    boolean getBoolean(String key, boolean defaultValue) {
+        return has(key) ? getValue(key, JsonNode::isBoolean, "true or false").asBoolean() : defaultValue;
+    }
+
+    /** Returns the constant whose name, in lower case, is the setting's value. */
+    <E extends Enum<E>> E getEnum(String key, E defaultValue) {
+        Map<String, E> constants = new LinkedHashMap<>();
+        for (E constant : defaultValue.getDeclaringClass().getEnumConstants()) {
+            constants.put(constant.name().toLowerCase(Locale.ROOT), constant);
+        }
+        String text = getString(key, defaultValue.name().toLowerCase(Locale.ROOT));
+        E constant = constants.get(text);
+        if (constant == null) {
+            throw createError(key, "expected one of " + constants.keySet() + ", found \"" + text + "\"");
+        }
+        return constant;
+    }
+
+    /** Resolves a relative path against the directory of the TOML file. */
+    Path getPath(String key, String defaultValue) {
+        String text = getString(key, defaultValue);
+        if (text.isEmpty()) {
+            throw createError(key, "a path is required");
+        }
+        try {
+            return file.toAbsolutePath().resolveSibling(text).normalize();
+        } catch (InvalidPathException e) {
+            throw createError(key, e.getReason());
+        }
+    }
+
+    Path getRequiredPath(String key) {
+        return getPath(key, "");
+    }
+
+    InetSocketAddress getListenAddress(String key, String defaultValue) {
+        InetSocketAddress address = parseAddress(key, getString(key, defaultValue));
+        try {
+            return new InetSocketAddress(InetAddress.ofLiteral(address.getHostString()), address.getPort());
+        } catch (IllegalArgumentException e) {
+            throw createError(key, "expected an IP address, found \"" + address.getHostString() + "\"");
+        }
+    }
+
+    List<String> getAddresses(String key) {
+        JsonNode array = getValue(
+                key,
+                value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
+                "a list such as [\"192.0.2.1:8448\"]");
+        List<String> addresses = array.valueStream().map(JsonNode::asString).toList();
+        addresses.forEach(address -> parseAddress(key, address));
+        return addresses;
+    }
+
+    /** Fails on a key, here or in a nested table, that no getter has requested. */
+    void rejectUnknownSettings() {
+        for (String key : values.propertyNames()) {
+            if (!knownKeys.contains(key)) {
+                throw createError(key, "unknown setting; expected one of " + knownKeys);
+            }
+        }
+        children.forEach(TomlTable::rejectUnknownSettings);
+    }
+
+    ConfigException createError(String key, String problem) {
+        return new ConfigException(file + ": " + namePrefix + key + ": " + problem);
+    }
+
+    private InetSocketAddress parseAddress(String key, String text) {
+        try {
+            return HostAndPort.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw createError(key, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Returns a missing node if the table lacks {@code key}. */
+    private JsonNode getValue(String key, Predicate<JsonNode> hasExpectedType, String expectedType) {
+        JsonNode value = values.path(key);
+        if (has(key) && !hasExpectedType.test(value)) {
+            throw createError(key, "expected " + expectedType + ", found " + value);
+        }
+        return value;
+    }
+}

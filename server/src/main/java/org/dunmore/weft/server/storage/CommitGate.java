@@ -1,0 +1,16 @@
+package org.dunmore.weft.server.storage;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Tells the event loop's code when its writes to the store are safe. Use it on the event loop only. */
+public interface CommitGate {
+    /**
+     * Completes, on the event loop, when every earlier write is durable; it is already complete if none is pending.
+     * Futures complete in the order of the calls. It fails if the disk refuses a write; the server then closes its
+     * connections and rebuilds all state, with a new {@code ServerContext}, from the disk.
+     */
+    CompletableFuture<Void> awaitDurable();
+
+    /** Returns false while the disk is nearly full. Requests that would write must then be refused. */
+    boolean isStorageAvailable();
+}
