@@ -19,6 +19,7 @@ public enum Table {
 
     // State: 0x20-0x2F
     STATE_EVENTS(0x20),
+    STATE_DELTAS(0x21),
 
     // View: 0x30-0x3F
     REDACTIONS(0x30),

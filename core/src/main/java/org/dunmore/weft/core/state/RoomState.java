@@ -1,0 +1,145 @@
+package org.dunmore.weft.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateKey;
+import org.dunmore.weft.core.auth.StateKeyTable;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PersistentArray;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable map from type and state key to state event. Related states share most of their memory. */
+public final class RoomState {
+    public static final RoomState EMPTY = new RoomState(
+            new StateKeyTable(), new PersistentArray<>(), 0, PersistentBitSet.EMPTY, PersistentBitSet.EMPTY);
+
+    /** The indexes of this state's events. */
+    final PersistentBitSet eventIndexes;
+
+    /** The indexes of this state's events and of their auth chains. */
+    final PersistentBitSet authChain;
+
+    private final StateKeyTable keys;
+    private final PersistentArray<StateEvent> eventsByKey;
+    private final int size;
+
+    private RoomState(
+            StateKeyTable keys,
+            PersistentArray<StateEvent> eventsByKey,
+            int size,
+            PersistentBitSet eventIndexes,
+            PersistentBitSet authChain) {
+        this.keys = keys;
+        this.eventsByKey = eventsByKey;
+        this.size = size;
+        this.eventIndexes = eventIndexes;
+        this.authChain = authChain;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public @Nullable StateEvent get(String type, String stateKey) {
+        StateKey key = keys.findKey(type, stateKey);
+        return key == null ? null : getByKeyIndex(key.index());
+    }
+
+    public Membership getMembership(String userId) {
+        StateKey user = keys.findUser(userId);
+        return user == null ? Membership.NONE : getMembership(user);
+    }
+
+    public PowerLevels getPowerLevels() {
+        StateEvent event = getByKeyIndex(StateKeyTable.POWER_LEVELS_INDEX);
+        if (event == null) {
+            event = getByKeyIndex(StateKeyTable.CREATE_INDEX);
+        }
+        return event == null ? PowerLevels.NONE : event.change.powerLevels();
+    }
+
+    /** Returns the join rule: {@code invite} if there is none, {@code private} if it is unknown. */
+    public String getJoinRule() {
+        return StateEvent.getJoinRule(getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX))
+                .getJsonValue();
+    }
+
+    /** Visits every event, in the order in which this server first saw their keys. */
+    public void forEach(Consumer<StateEvent> visitor) {
+        forEachDifference(EMPTY, (_, event) -> visitor.accept(requireNonNull(event)));
+    }
+
+    /** Visits the old and the new event of each key that differs from {@code older}, a state of the same graph. */
+    public void forEachDifference(RoomState older, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> oldAndNew) {
+        eventsByKey.visitDifferences(older.eventsByKey, (_, oldEvent, newEvent) -> {
+            oldAndNew.accept(oldEvent, newEvent);
+            return true;
+        });
+    }
+
+    /** Returns the SHA-256 of the IDs of this state's events, concatenated in ascending order. */
+    public byte[] computeDigest() {
+        List<EventId> ids = new ArrayList<>(size);
+        forEach(event -> ids.add(event.id()));
+        Collections.sort(ids);
+        ByteWriter writer = new ByteWriter(size * EventId.BYTES);
+        ids.forEach(id -> id.write(writer));
+        return Sha256.hash(writer.getBuffer());
+    }
+
+    @Nullable
+    StateEvent getByKeyIndex(int keyIndex) {
+        return eventsByKey.get(keyIndex);
+    }
+
+    Membership getMembership(StateKey user) {
+        return StateEvent.getMembership(getByKeyIndex(user.index()));
+    }
+
+    /**
+     * Returns this state without the events of {@code toggledIndexes} that it holds, and with the others. The result
+     * must have at most one event for each key.
+     */
+    RoomState toggleEvents(IntArrayList toggledIndexes, AuthGraph graph) {
+        if (toggledIndexes.isEmpty()) {
+            return this;
+        }
+        PersistentArray.Editor<StateEvent> newEvents = eventsByKey.edit();
+        PersistentBitSet.Editor newIndexes = eventIndexes.edit();
+        IntArrayList removed = new IntArrayList(toggledIndexes.size());
+        IntArrayList added = new IntArrayList(toggledIndexes.size());
+        for (int i = 0; i < toggledIndexes.size(); i++) {
+            int index = toggledIndexes.getInt(i);
+            newIndexes.flip(index);
+            if (eventIndexes.contains(index)) {
+                removed.add(index);
+                newEvents.set(graph.getKeyIndex(index), null);
+            } else {
+                added.add(index);
+            }
+        }
+        for (int i = 0; i < added.size(); i++) {
+            int index = added.getInt(i);
+            newEvents.set(graph.getKeyIndex(index), graph.getEvent(index));
+        }
+        int newSize = size + added.size() - removed.size();
+        PersistentBitSet indexes = newIndexes.build();
+        return new RoomState(
+                graph.keys,
+                newEvents.build(),
+                newSize,
+                indexes,
+                graph.updateAuthChain(authChain, indexes, added, removed));
+    }
+}

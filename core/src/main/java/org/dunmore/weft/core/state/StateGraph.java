@@ -1,0 +1,246 @@
+package org.dunmore.weft.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.auth.AuthRules;
+import org.dunmore.weft.core.auth.PowerLevelBounds;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.auth.StateChangeParser;
+import org.dunmore.weft.core.auth.StateKey;
+import org.dunmore.weft.core.auth.StateKeyTable;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authorization and state resolution for one room, on state frontiers (docs/permissions.md).
+ *
+ * <p>A frontier is the set of maximal accepted state events in a causal past. Frontier IDs are local to this server and
+ * room. An ID is permanent once {@link #commit} follows the call that returned it, and invalid after {@link #rollback}
+ * otherwise.
+ */
+public final class StateGraph {
+    public static final int EMPTY_FRONTIER = 0;
+
+    private static final String NO_CREATE_EVENT = "the room has no accepted m.room.create event";
+
+    private final KeyValueStore store;
+    private final int roomNumber;
+    private final WorkCounter work = new WorkCounter();
+    private final AuthGraph graph = new AuthGraph(work);
+    private final StateKeyTable keys = graph.keys;
+    private final StateChangeParser parser = new StateChangeParser(keys);
+    private final FrontierTable frontierTable = new FrontierTable();
+    private final FrontierMerger merger = new FrontierMerger(graph, frontierTable, work);
+    private final Mainlines mainlines = new Mainlines(graph);
+    private final StateStore states;
+
+    /** Covers the committed events only, so that a rollback leaves nothing in it. */
+    private final PowerLevelBounds committedBounds = new PowerLevelBounds();
+
+    private PowerLevelBounds uncommittedBounds = new PowerLevelBounds();
+    private int blockCount;
+    private int committedKeyCount = keys.size();
+    private int committedEventCount;
+    private int committedFrontierCount;
+
+    /** Saves {@link #addStateEvent} from parsing the event that {@link #findViolation} just authorized. */
+    private @Nullable ParsedEvent lastAuthorized;
+
+    private record ParsedEvent(EventId id, int frontierBefore, StateChange change) {}
+
+    /** Loads what was committed for {@code roomNumber}. */
+    public StateGraph(KeyValueStore store, int roomNumber) {
+        this.store = store;
+        this.roomNumber = roomNumber;
+        StateResolver resolver = new StateResolver(graph, mainlines, work);
+        states = new StateStore(store, roomNumber, graph, frontierTable, merger, resolver, work);
+        store.scanPrefix(Table.STATE_EVENTS.createKey(roomNumber), (_, block) -> {
+            ByteReader reader = new ByteReader(block);
+            keys.readKeys(reader);
+            graph.readEvents(reader);
+            frontierTable.readRecords(reader);
+            blockCount++;
+            return true;
+        });
+        for (int index = 0; index < graph.size(); index++) {
+            states.addLoadedEvent(graph.getEvent(index));
+            if (isPowerLevelsEvent(index)) {
+                mainlines.addEvent(index);
+            }
+        }
+        markCommitted();
+    }
+
+    /** Returns the frontier of the union of the first {@code count} frontiers, which it may reorder. */
+    public int mergeFrontiers(int[] frontiers, int count) {
+        return merger.mergeFrontiers(frontiers, count);
+    }
+
+    /** Returns null if {@code event}, which is not a merge event, is authorized, and otherwise the broken rule. */
+    public @Nullable String findViolation(int frontierBefore, Event event) {
+        if (frontierBefore == EMPTY_FRONTIER && !event.isRoot()) {
+            return NO_CREATE_EVENT;
+        }
+        if (!event.body().isState()) {
+            return findMessageViolation(frontierBefore, event.body());
+        }
+        int keyCount = keys.size();
+        String violation = findStateViolation(frontierBefore, event);
+        if (violation != null) {
+            keys.truncate(keyCount);
+        }
+        return violation;
+    }
+
+    /**
+     * Adds an authorized state event and returns the frontier after it.
+     *
+     * @param position the event's index in the room's log
+     */
+    public int addStateEvent(int frontierBefore, Event event, int position) {
+        RoomState stateBefore = getState(frontierBefore);
+        StateChange change = lastAuthorized != null
+                        && lastAuthorized.id.equals(event.id())
+                        && lastAuthorized.frontierBefore == frontierBefore
+                ? lastAuthorized.change
+                : parseEvent(event, stateBefore);
+        StateEvent added = graph.addEvent(event, position, change, frontierBefore, stateBefore);
+        states.addEvent(added, stateBefore);
+        if (isPowerLevelsEvent(added.index)) {
+            mainlines.addEvent(added.index);
+            addToBounds(added.index, uncommittedBounds);
+        }
+        return FrontierTable.getSingleton(added.index);
+    }
+
+    public RoomState getState(int frontier) {
+        return states.getState(frontier);
+    }
+
+    /** Returns {@code getState(frontier).get(type, stateKey)}, and resolves state only if that key is conflicted. */
+    public @Nullable StateEvent getStateEvent(int frontier, String type, String stateKey) {
+        StateKey key = keys.findKey(type, stateKey);
+        return key == null ? null : states.getEvent(frontier, key.index());
+    }
+
+    /** Returns whether {@code event} is an element of {@code frontier} or a causal ancestor of one. */
+    public boolean includesEvent(int frontier, StateEvent event) {
+        return merger.includesEvent(frontier, event.index);
+    }
+
+    /** Writes everything that was added since the last commit or rollback to the store. */
+    public void commit() {
+        if (!hasUncommittedData()) {
+            return;
+        }
+        ByteWriter block = new ByteWriter();
+        keys.writeKeys(committedKeyCount, block);
+        graph.writeEvents(committedEventCount, block);
+        frontierTable.writeRecords(committedFrontierCount, block);
+        store.put(Table.STATE_EVENTS.createKey(roomNumber, blockCount++), block.toByteArray());
+        states.commit();
+        markCommitted();
+    }
+
+    /** Discards everything that was added since the last commit or rollback. */
+    public void rollback() {
+        lastAuthorized = null;
+        if (!hasUncommittedData()) {
+            return;
+        }
+        IntPredicate isRemoved =
+                frontier -> !FrontierTable.isBelow(frontier, committedEventCount, committedFrontierCount);
+        states.rollback(isRemoved);
+        merger.evictFrontiers(isRemoved);
+        frontierTable.truncate(committedFrontierCount);
+        graph.truncate(committedEventCount);
+        keys.truncate(committedKeyCount);
+        uncommittedBounds = new PowerLevelBounds();
+    }
+
+    /** Returns the work done since construction, in deterministic units of about one microsecond. */
+    public long getWorkCount() {
+        return work.getMicroseconds();
+    }
+
+    private boolean hasUncommittedData() {
+        return keys.size() > committedKeyCount
+                || graph.size() > committedEventCount
+                || frontierTable.size() > committedFrontierCount;
+    }
+
+    private void markCommitted() {
+        for (int index = committedEventCount; index < graph.size(); index++) {
+            if (isPowerLevelsEvent(index)) {
+                addToBounds(index, committedBounds);
+            }
+        }
+        uncommittedBounds = new PowerLevelBounds();
+        committedKeyCount = keys.size();
+        committedEventCount = graph.size();
+        committedFrontierCount = frontierTable.size();
+    }
+
+    private boolean isPowerLevelsEvent(int index) {
+        return graph.getKeyIndex(index) == StateKeyTable.POWER_LEVELS_INDEX;
+    }
+
+    private void addToBounds(int index, PowerLevelBounds bounds) {
+        bounds.addLevels(
+                graph.getPowerLevels(index),
+                graph.getPowerLevels(graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE)));
+    }
+
+    private @Nullable String findMessageViolation(int frontier, EventBody body) {
+        StateKey sender = keys.findUser(body.sender());
+        StateEvent memberEvent = sender == null ? null : states.getEvent(frontier, sender.index());
+        String violation = AuthRules.findMessageViolation(body.type(), StateEvent.getMembership(memberEvent));
+        if (violation != null) {
+            return violation;
+        }
+        requireNonNull(sender);
+        // The bounds always include level 0 on both sides, so passing each of the two implies passing their union.
+        if (committedBounds.permitsMessage(sender, body.type())
+                && uncommittedBounds.permitsMessage(sender, body.type())) {
+            return null;
+        }
+        StateEvent levelsEvent = states.getEvent(frontier, StateKeyTable.POWER_LEVELS_INDEX);
+        PowerLevels levels = graph.getPowerLevels(levelsEvent == null ? AuthGraph.NONE : levelsEvent.index);
+        return AuthRules.findLevelViolation(levels, sender, body.type(), false);
+    }
+
+    private @Nullable String findStateViolation(int frontier, Event event) {
+        RoomState state = getState(frontier);
+        StateChange change;
+        try {
+            change = parseEvent(event, state);
+        } catch (MalformedDataException e) {
+            return requireNonNull(e.getMessage());
+        }
+        String violation = AuthRules.findStateViolation(
+                change,
+                state.getPowerLevels(),
+                StateEvent.getJoinRule(state.getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX)),
+                state.getMembership(change.sender()),
+                state.getMembership(change.target()));
+        lastAuthorized = violation == null ? new ParsedEvent(event.id(), frontier, change) : null;
+        return violation;
+    }
+
+    private StateChange parseEvent(Event event, RoomState stateBefore) {
+        work.addOperations(event.body().content().length + 100L, 8);
+        return event.isRoot()
+                ? parser.parseCreate(event.body())
+                : parser.parseChange(
+                        event.body(), graph.getEvent(0).change, stateBefore.getPowerLevels(), stateBefore.size() == 1);
+    }
+}

@@ -1,0 +1,217 @@
+package org.dunmore.weft.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Provides the state of every frontier.
+ *
+ * <p>A state is its <em>base</em> plus a delta. The base of a singleton is the frontier before its event. The base of
+ * any other frontier is the singleton of its newest element, and its delta is stored once a state event follows it. So
+ * a state that left the cache is rebuilt without resolving its history again.
+ */
+final class StateStore {
+    private static final int MAX_CACHED_STATES = 1024;
+    private static final int MAX_CHECKPOINTS = 32;
+
+    /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
+    private static final int CHECKPOINT_DISTANCE = 8;
+
+    private final KeyValueStore store;
+    private final int roomNumber;
+    private final AuthGraph graph;
+    private final FrontierTable table;
+    private final FrontierMerger merger;
+    private final StateResolver resolver;
+    private final WorkCounter work;
+    private final FrontierCache<RoomState> states;
+    private final FrontierCache<RoomState> checkpoints;
+    private final Int2ObjectLinkedOpenHashMap<byte[]> uncommittedDeltas = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The frontiers that precede a state event. Those that are not singletons have a delta. */
+    private final BitSet followedFrontiers = new BitSet();
+
+    StateStore(
+            KeyValueStore store,
+            int roomNumber,
+            AuthGraph graph,
+            FrontierTable table,
+            FrontierMerger merger,
+            StateResolver resolver,
+            WorkCounter work) {
+        this.store = store;
+        this.roomNumber = roomNumber;
+        this.graph = graph;
+        this.table = table;
+        this.merger = merger;
+        this.resolver = resolver;
+        this.work = work;
+        states = new FrontierCache<>(graph, MAX_CACHED_STATES);
+        checkpoints = new FrontierCache<>(graph, MAX_CHECKPOINTS);
+    }
+
+    RoomState getState(int frontier) {
+        RoomState state = findCachedState(frontier);
+        if (state == null) {
+            state = isRebuildable(frontier) ? rebuildState(frontier) : resolveFrontier(frontier);
+            states.put(frontier, state);
+        }
+        return state;
+    }
+
+    /** Returns the event for {@code keyIndex} in the state of {@code frontier}. Resolves only if it is conflicted. */
+    @Nullable
+    StateEvent getEvent(int frontier, int keyIndex) {
+        RoomState state = findCachedState(frontier);
+        if (state == null && !FrontierTable.isSingleton(frontier) && !table.isWide(frontier)) {
+            StateEvent event = findUnconflictedEvent(table.getListedElements(frontier), keyIndex);
+            if (event != null) {
+                return event;
+            }
+        }
+        return (state == null ? getState(frontier) : state).getByKeyIndex(keyIndex);
+    }
+
+    private @Nullable StateEvent findUnconflictedEvent(int[] elements, int keyIndex) {
+        work.addOperations(elements.length, 20);
+        StateEvent event = getStateAfter(elements[0]).getByKeyIndex(keyIndex);
+        for (int i = 1; i < elements.length; i++) {
+            if (event == null || !getStateAfter(elements[i]).eventIndexes.contains(event.index)) {
+                return null;
+            }
+        }
+        return event;
+    }
+
+    /** Records the state after the new {@code event}, and the delta of the state before it. */
+    void addEvent(StateEvent event, RoomState stateBefore) {
+        int frontier = event.frontierBefore;
+        if (!isRebuildable(frontier)) {
+            RoomState base = getStateAfter(table.getNewestElement(frontier));
+            IntArrayList toggled = PersistentBitSet.findDifferences(base.eventIndexes, stateBefore.eventIndexes);
+            ByteWriter delta = new ByteWriter();
+            for (int i = 0; i < toggled.size(); i++) {
+                delta.writeVarint(toggled.getInt(i) - (i == 0 ? 0 : toggled.getInt(i - 1)));
+            }
+            uncommittedDeltas.put(frontier, delta.toByteArray());
+            followedFrontiers.set(frontier);
+        }
+        IntArrayList toggled = new IntArrayList(2);
+        int singleton = FrontierTable.getSingleton(event.index);
+        visitDelta(singleton, toggled::add);
+        states.put(singleton, stateBefore.toggleEvents(toggled, graph));
+    }
+
+    /** Notes that the delta before the loaded {@code event} is in the store. */
+    void addLoadedEvent(StateEvent event) {
+        followedFrontiers.set(event.frontierBefore);
+    }
+
+    void commit() {
+        uncommittedDeltas.forEach((frontier, delta) -> store.put(createDeltaKey(frontier), delta));
+        uncommittedDeltas.clear();
+    }
+
+    void rollback(IntPredicate isRemovedFrontier) {
+        uncommittedDeltas.keySet().forEach(followedFrontiers::clear);
+        uncommittedDeltas.clear();
+        states.removeIf(isRemovedFrontier);
+        checkpoints.removeIf(isRemovedFrontier);
+    }
+
+    private RoomState getStateAfter(int eventIndex) {
+        return getState(FrontierTable.getSingleton(eventIndex));
+    }
+
+    private boolean isRebuildable(int frontier) {
+        return frontier == StateGraph.EMPTY_FRONTIER
+                || FrontierTable.isSingleton(frontier)
+                || followedFrontiers.get(frontier);
+    }
+
+    private @Nullable RoomState findCachedState(int frontier) {
+        RoomState state = frontier == StateGraph.EMPTY_FRONTIER ? RoomState.EMPTY : states.get(frontier);
+        return state != null ? state : checkpoints.get(frontier);
+    }
+
+    private RoomState resolveFrontier(int frontier) {
+        int[] elements = merger.getElements(frontier);
+        RoomState[] inputs = new RoomState[elements.length];
+        // Oldest first, so that each rebuild can start from the checkpoints of the one before.
+        for (int i = elements.length - 1; i >= 0; i--) {
+            inputs[i] = getStateAfter(elements[i]);
+        }
+        return resolver.resolveStates(inputs);
+    }
+
+    private RoomState rebuildState(int frontier) {
+        IntArrayList path = new IntArrayList();
+        RoomState state = null;
+        for (int step = frontier; state == null; state = findCachedState(step)) {
+            path.add(step);
+            int newest = table.getNewestElement(step);
+            step = FrontierTable.isSingleton(step)
+                    ? graph.getEvent(newest).frontierBefore
+                    : FrontierTable.getSingleton(newest);
+        }
+        int checkpointDistance = 1;
+        while (checkpointDistance * CHECKPOINT_DISTANCE < path.size()) {
+            checkpointDistance *= CHECKPOINT_DISTANCE;
+        }
+        IntOpenHashSet toggled = new IntOpenHashSet();
+        for (int distance = path.size() - 1; distance >= 0; distance--) {
+            visitDelta(path.getInt(distance), index -> {
+                work.addOperations(1, 40);
+                if (!toggled.add(index)) {
+                    toggled.remove(index);
+                }
+            });
+            if (distance == checkpointDistance) {
+                state = state.toggleEvents(new IntArrayList(toggled), graph);
+                toggled.clear();
+                checkpoints.put(path.getInt(distance), state);
+                checkpointDistance /= CHECKPOINT_DISTANCE;
+            }
+        }
+        return state.toggleEvents(new IntArrayList(toggled), graph);
+    }
+
+    /** Visits the events that are in exactly one of the states of {@code frontier} and of its base. */
+    private void visitDelta(int frontier, IntConsumer visitor) {
+        if (FrontierTable.isSingleton(frontier)) {
+            StateEvent event = graph.getEvent(FrontierTable.getSingletonElement(frontier));
+            visitor.accept(event.index);
+            if (event.replaced != null) {
+                visitor.accept(event.replaced.index);
+            }
+            return;
+        }
+        byte[] delta = uncommittedDeltas.get(frontier);
+        if (delta == null) {
+            work.addOperations(1, 2000);
+            delta = requireNonNull(store.get(createDeltaKey(frontier)), "a committed state delta is missing");
+        }
+        ByteReader reader = new ByteReader(delta);
+        int index = 0;
+        while (reader.getRemaining() > 0) {
+            index += reader.readVarint();
+            visitor.accept(index);
+        }
+    }
+
+    private byte[] createDeltaKey(int frontier) {
+        return Table.STATE_DELTAS.createKey(roomNumber, frontier);
+    }
+}
