@@ -1,0 +1,278 @@
+package org.dunmore.weft.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client connection. It answers requests in order, one at a time, each after earlier writes are durable. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final int MAX_PIPELINED_REQUESTS = 64;
+    /** A response up to this size fits in a socket buffer, so it is sent even above the limit on buffered bytes. */
+    private static final int SMALL_RESPONSE_BYTES = 16 << 10;
+    /** Charged for a request that waits behind another, in addition to its body: the largest head. */
+    private static final int PIPELINED_HEAD_BYTES = 16 << 10;
+
+    private static final long BUSY_RETRY_MILLIS = 1000;
+
+    private final HttpServer server;
+    private final SocketChannel channel;
+    /** The first element is the request in progress. */
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
+
+    private @Nullable Exchange incoming;
+    private long lastProgressNanos = System.nanoTime();
+    private boolean awaitingHandler;
+
+    HttpConnection(HttpServer server, SocketChannel channel) {
+        this.server = server;
+        this.channel = channel;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (!channel.isActive()) {
+            return;
+        }
+        if (message instanceof HttpRequest head) {
+            startRequest(head);
+        }
+        Exchange exchange = incoming;
+        if (exchange == null) {
+            return;
+        }
+        if (message.decoderResult().isFailure()) {
+            exchange.keepAlive = false;
+            exchange.refusal = new MatrixException(400, "M_UNKNOWN", "malformed HTTP request, or its head is too long");
+            finishRequest(exchange);
+        } else if (message instanceof HttpContent content) {
+            appendBody(exchange, content);
+            if (content instanceof LastHttpContent) {
+                finishRequest(exchange);
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        server.connections.remove(this);
+        if (incoming != null) {
+            releaseBytes(incoming);
+        }
+        exchanges.forEach(this::releaseBytes);
+        Request request = exchanges.isEmpty() ? null : exchanges.getFirst().request;
+        exchanges.clear();
+        if (request != null) {
+            request.notifyDisconnected();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOG.error("closing the HTTP connection from {}", channel.remoteAddress(), cause);
+        }
+        close();
+    }
+
+    void closeIfTimedOut() {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressNanos);
+        if (!awaitingHandler && elapsedMillis > server.limits.timeoutMillis()) {
+            close();
+        }
+    }
+
+    void close() {
+        var _ = channel.close();
+    }
+
+    private void startRequest(HttpRequest head) {
+        Exchange exchange = new Exchange(head);
+        incoming = exchange;
+        if (exchanges.size() >= MAX_PIPELINED_REQUESTS) {
+            close();
+        } else if (!exchanges.isEmpty()) {
+            if (!reserveBytes(exchange, PIPELINED_HEAD_BYTES)) {
+                close();
+            }
+        } else {
+            lastProgressNanos = System.nanoTime();
+            if (HttpUtil.is100ContinueExpected(head)) {
+                var _ = channel.writeAndFlush(
+                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        }
+    }
+
+    /** Discards the body of a refused request, so that the client can finish its upload and read the error. */
+    private void appendBody(Exchange exchange, HttpContent content) {
+        int length = content.content().readableBytes();
+        if (length == 0 || exchange.refusal != null) {
+            return;
+        }
+        if (exchange.body.size() + length > server.limits.maxBodyBytes()) {
+            exchange.refusal =
+                    MatrixException.tooLarge("the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
+        } else if (reserveBytes(exchange, length)) {
+            exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        } else {
+            exchange.refusal = MatrixException.limitExceeded("the server's request buffer is full", BUSY_RETRY_MILLIS);
+        }
+    }
+
+    private void finishRequest(Exchange exchange) {
+        incoming = null;
+        exchanges.add(exchange);
+        if (exchanges.size() == 1) {
+            handleRequest(exchange);
+        }
+    }
+
+    private void handleRequest(Exchange exchange) {
+        Request request = new Request(
+                exchange.head,
+                exchange.body.toByteArray(),
+                channel.remoteAddress().getAddress());
+        exchange.request = request;
+        awaitingHandler = true;
+        if (exchange.refusal != null) {
+            sendResponse(exchange, request, exchange.refusal.toResponse());
+        } else if (request.getMethod().equals("OPTIONS")) {
+            sendResponse(exchange, request, ResponseEncoder.PREFLIGHT);
+        } else {
+            closeOnFailure(
+                    server.router.route(request).thenAccept(response -> sendResponse(exchange, request, response)));
+        }
+    }
+
+    private void sendResponse(Exchange exchange, Request request, Response handlerResponse) {
+        if (!channel.isActive()) {
+            return;
+        }
+        Response response = limitResponse(ResponseEncoder.compressIfAccepted(handlerResponse, request));
+        Response.ChunkSource chunks = response.chunks();
+        writeWhenDurable(
+                ResponseEncoder.encodeResponse(response, exchange.keepAlive),
+                response.body().length,
+                chunks == null ? () -> finishResponse(exchange) : () -> sendChunk(exchange, chunks));
+    }
+
+    private Response limitResponse(Response response) {
+        boolean refused = response.body().length > SMALL_RESPONSE_BYTES
+                && server.bufferedResponseBytes > server.limits.maxBufferedResponseBytes();
+        return refused
+                ? MatrixException.limitExceeded("the server's response buffer is full", BUSY_RETRY_MILLIS)
+                        .toResponse()
+                : response;
+    }
+
+    private void sendChunk(Exchange exchange, Response.ChunkSource chunks) {
+        // One task a chunk: a fast reader must not keep the event loop from other work.
+        closeOnFailure(CompletableFuture.runAsync(
+                () -> {
+                    byte[] chunk = chunks.readChunk();
+                    if (chunk == null) {
+                        writeWhenDurable(LastHttpContent.EMPTY_LAST_CONTENT, 0, () -> finishResponse(exchange));
+                    } else {
+                        writeWhenDurable(
+                                new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)),
+                                chunk.length,
+                                () -> sendChunk(exchange, chunks));
+                    }
+                },
+                task -> {
+                    var _ = channel.eventLoop().schedule(task, 1, TimeUnit.NANOSECONDS);
+                }));
+    }
+
+    private void writeWhenDurable(HttpObject message, int byteCount, Runnable continuation) {
+        server.bufferedResponseBytes += byteCount;
+        var _ = server.commitGate.awaitDurable().whenComplete((_, failure) -> {
+            if (failure != null) {
+                // The write below then fails, and the client retries a request that it never saw confirmed.
+                close();
+            }
+            awaitingHandler = false;
+            lastProgressNanos = System.nanoTime();
+            channel.writeAndFlush(message).addListener(outcome -> {
+                server.bufferedResponseBytes -= byteCount;
+                if (outcome.isSuccess() && channel.isActive()) {
+                    continuation.run();
+                } else {
+                    close();
+                }
+            });
+        });
+    }
+
+    private void finishResponse(Exchange exchange) {
+        exchanges.remove(exchange);
+        releaseBytes(exchange);
+        lastProgressNanos = System.nanoTime();
+        if (!exchange.keepAlive) {
+            close();
+        } else if (!exchanges.isEmpty()) {
+            handleRequest(exchanges.getFirst());
+        }
+    }
+
+    private void closeOnFailure(CompletableFuture<Void> work) {
+        var _ = work.exceptionally(failure -> {
+            channel.pipeline().fireExceptionCaught(failure);
+            return null;
+        });
+    }
+
+    private boolean reserveBytes(Exchange exchange, int byteCount) {
+        if (server.bufferedRequestBytes + byteCount > server.limits.maxBufferedRequestBytes()) {
+            return false;
+        }
+        server.bufferedRequestBytes += byteCount;
+        exchange.reservedBytes += byteCount;
+        return true;
+    }
+
+    private void releaseBytes(Exchange exchange) {
+        server.bufferedRequestBytes -= exchange.reservedBytes;
+        exchange.reservedBytes = 0;
+    }
+
+    /** A request, from its first byte until its response is written. */
+    private static final class Exchange {
+        final HttpRequest head;
+        final ByteWriter body = new ByteWriter(0);
+        boolean keepAlive;
+        int reservedBytes;
+
+        @Nullable
+        MatrixException refusal;
+
+        @Nullable
+        Request request;
+
+        Exchange(HttpRequest head) {
+            this.head = head;
+            keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
+        }
+    }
+}

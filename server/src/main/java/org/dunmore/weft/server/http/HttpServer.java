@@ -1,0 +1,120 @@
+package org.dunmore.weft.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.server.storage.CommitGate;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 listener whose connections and handlers all run on one epoll event loop. */
+public final class HttpServer {
+    /** Allows an inline filter in the query of {@code /sync}. */
+    private static final int MAX_REQUEST_LINE_BYTES = 8192;
+
+    private static final int MAX_HEADER_BYTES = 8192;
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
+
+    final Router router;
+    final CommitGate commitGate;
+    final HttpLimits limits;
+    final Set<HttpConnection> connections = new LinkedHashSet<>();
+    long bufferedRequestBytes;
+    long bufferedResponseBytes;
+
+    private final EventLoop eventLoop;
+    private @Nullable Channel listener;
+
+    public HttpServer(EventLoop eventLoop, CommitGate commitGate, Router router, HttpLimits limits) {
+        this.eventLoop = eventLoop;
+        this.commitGate = commitGate;
+        this.router = router;
+        this.limits = limits;
+    }
+
+    /**
+     * Starts to listen. Call it once, from any thread.
+     *
+     * @param tls null for plain HTTP
+     * @return the bound address, or the cause of the failure
+     */
+    public CompletableFuture<InetSocketAddress> bind(InetSocketAddress address, @Nullable SslContext tls) {
+        CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoop)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel, tls);
+                    }
+                })
+                .bind(address);
+        binding.addListener(outcome -> {
+            if (outcome.isSuccess()) {
+                listener = binding.channel();
+                scheduleTimeoutChecks(binding.channel());
+                result.complete((InetSocketAddress) binding.channel().localAddress());
+            } else {
+                result.completeExceptionally(outcome.cause());
+            }
+        });
+        return result;
+    }
+
+    /** Closes the listener and every connection. Call it on the event loop. */
+    public void close() {
+        if (listener != null) {
+            var _ = listener.close();
+        }
+        List.copyOf(connections).forEach(HttpConnection::close);
+    }
+
+    /** Returns the number of open connections. Call it on the event loop. */
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    private void acceptConnection(SocketChannel channel, @Nullable SslContext tls) {
+        if (connections.size() >= limits.maxConnections()) {
+            var _ = channel.close();
+            return;
+        }
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES);
+        HttpConnection connection = new HttpConnection(this, channel);
+        connections.add(connection);
+        channel.pipeline().addLast(new HttpServerCodec(decoderConfig), connection);
+    }
+
+    private void scheduleTimeoutChecks(Channel boundListener) {
+        long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
+        ScheduledFuture<?> checks = eventLoop.scheduleWithFixedDelay(
+                () -> List.copyOf(connections).forEach(HttpConnection::closeIfTimedOut),
+                intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
+        boundListener.closeFuture().addListener(_ -> checks.cancel(false));
+    }
+}

@@ -1,0 +1,67 @@
+package org.dunmore.weft.server.http;
+
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Ends a request with an HTTP status and an error object of the Matrix specification. */
+public final class MatrixException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private final int status;
+    private final String errorCode;
+    private final long retryAfterMillis;
+
+    public MatrixException(int status, String errorCode, String message) {
+        this(status, errorCode, message, 0);
+    }
+
+    private MatrixException(int status, String errorCode, String message, long retryAfterMillis) {
+        super(message, null, false, false);
+        this.status = status;
+        this.errorCode = errorCode;
+        this.retryAfterMillis = retryAfterMillis;
+    }
+
+    public static MatrixException forbidden(String message) {
+        return new MatrixException(403, "M_FORBIDDEN", message);
+    }
+
+    public static MatrixException notFound(String message) {
+        return new MatrixException(404, "M_NOT_FOUND", message);
+    }
+
+    public static MatrixException invalidParameter(String message) {
+        return new MatrixException(400, "M_INVALID_PARAM", message);
+    }
+
+    public static MatrixException missingParameter(String name) {
+        return new MatrixException(400, "M_MISSING_PARAM", "parameter " + name + " is required");
+    }
+
+    public static MatrixException badJson(String message) {
+        return new MatrixException(400, "M_BAD_JSON", message);
+    }
+
+    public static MatrixException tooLarge(String message) {
+        return new MatrixException(413, "M_TOO_LARGE", message);
+    }
+
+    public static MatrixException limitExceeded(String message, long retryAfterMillis) {
+        return new MatrixException(429, "M_LIMIT_EXCEEDED", message, retryAfterMillis);
+    }
+
+    public String getErrorCode() {
+        return errorCode;
+    }
+
+    public Response toResponse() {
+        ObjectNode error =
+                JsonNodeFactory.instance.objectNode().put("errcode", errorCode).put("error", getMessage());
+        if (retryAfterMillis == 0) {
+            return Response.json(error).withStatus(status);
+        }
+        return Response.json(error.put("retry_after_ms", retryAfterMillis))
+                .withStatus(status)
+                .withHeader("retry-after", Long.toString(Math.ceilDiv(retryAfterMillis, 1000)));
+    }
+}

@@ -1,0 +1,132 @@
+package org.dunmore.weft.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** A complete HTTP request. Accessors throw {@link MatrixException} for a missing or malformed value. */
+public final class Request {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final Pattern GZIP_CODING = Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
+
+    private final HttpRequest head;
+    private final QueryStringDecoder target;
+    private final byte[] body;
+    private final InetAddress remoteAddress;
+    private Map<String, String> pathParameters = Map.of();
+    private Runnable disconnectListener = () -> {};
+
+    public Request(HttpRequest head, byte[] body, InetAddress remoteAddress) {
+        this.head = head;
+        this.target = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
+        this.body = body;
+        this.remoteAddress = remoteAddress;
+    }
+
+    public String getMethod() {
+        return head.method().name();
+    }
+
+    /** Returns the path without the query, still percent-encoded. */
+    public String getRawPath() {
+        return target.rawPath();
+    }
+
+    /** Returns the decoded segment that matched <code>{name}</code> in the route's pattern. */
+    public String getPathParameter(String name) {
+        return requireNonNull(pathParameters.get(name), name);
+    }
+
+    public @Nullable String findPathParameter(String name) {
+        return pathParameters.get(name);
+    }
+
+    /** Parses a path parameter with a function that throws {@link MalformedDataException}, such as {@code RoomId::parse}. */
+    public <T> T parsePathParameter(String name, Function<String, T> parser) {
+        try {
+            return parser.apply(getPathParameter(name));
+        } catch (MalformedDataException e) {
+            throw MatrixException.invalidParameter("path parameter " + name + ": " + e.getMessage());
+        }
+    }
+
+    public List<String> getQueryParameters(String name) {
+        try {
+            return target.parameters().getOrDefault(name, List.of());
+        } catch (IllegalArgumentException e) {
+            throw MatrixException.invalidParameter("the query has an invalid percent-encoding");
+        }
+    }
+
+    public @Nullable String findQueryParameter(String name) {
+        List<String> values = getQueryParameters(name);
+        return values.isEmpty() ? null : values.getFirst();
+    }
+
+    public String getQueryParameter(String name) {
+        String value = findQueryParameter(name);
+        if (value == null) {
+            throw MatrixException.missingParameter(name);
+        }
+        return value;
+    }
+
+    /** Returns a non-negative integer parameter, reduced to {@code maxValue} if it is greater. */
+    public int getQueryInteger(String name, int defaultValue, int maxValue) {
+        String value = findQueryParameter(name);
+        if (value != null && !value.matches("[0-9]{1,18}")) {
+            throw MatrixException.invalidParameter("query parameter " + name + " must be a non-negative integer");
+        }
+        return value == null ? defaultValue : (int) Math.min(Long.parseLong(value), maxValue);
+    }
+
+    public @Nullable String findHeader(String name) {
+        return head.headers().get(name);
+    }
+
+    /** Returns the token of the {@code Authorization} header or of the query parameter {@code access_token}. */
+    public String getAccessToken() {
+        String header = findHeader("authorization");
+        String token = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? header.substring(BEARER_PREFIX.length())
+                : findQueryParameter("access_token");
+        if (token == null) {
+            throw new MatrixException(401, "M_MISSING_TOKEN", "the request has no access token");
+        }
+        return token;
+    }
+
+    public boolean acceptsGzip() {
+        String header = findHeader("accept-encoding");
+        return header != null && GZIP_CODING.matcher(header).find();
+    }
+
+    public byte[] getBody() {
+        return body;
+    }
+
+    public InetAddress getRemoteAddress() {
+        return remoteAddress;
+    }
+
+    /** Sets the callback that runs if the connection closes before the response is complete. */
+    public void setDisconnectListener(Runnable listener) {
+        disconnectListener = listener;
+    }
+
+    void notifyDisconnected() {
+        disconnectListener.run();
+    }
+
+    void setPathParameters(Map<String, String> parameters) {
+        pathParameters = parameters;
+    }
+}

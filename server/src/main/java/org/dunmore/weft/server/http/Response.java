@@ -1,0 +1,65 @@
+package org.dunmore.weft.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * An immutable HTTP response. The server compresses a large body if the client accepts gzip.
+ *
+ * @param compressed whether {@code body} is already in gzip format
+ * @param chunks the source of a streamed body, or null
+ */
+public record Response(
+        int status,
+        String contentType,
+        Map<String, String> headers,
+        byte[] body,
+        boolean compressed,
+        @Nullable ChunkSource chunks) {
+    private static final String JSON_TYPE = "application/json";
+
+    public static final Response EMPTY_OBJECT = json("{}".getBytes(UTF_8));
+
+    public static Response of(String contentType, byte[] body) {
+        return new Response(200, contentType, Map.of(), body, false, null);
+    }
+
+    public static Response json(byte[] body) {
+        return of(JSON_TYPE, body);
+    }
+
+    /** Serializes {@code value}, which is a Jackson tree, a map, a list or a record. */
+    public static Response json(Object value) {
+        return json(JsonMapper.shared().writeValueAsBytes(value));
+    }
+
+    /** Returns a response whose body is already in gzip format. Check {@link Request#acceptsGzip} first. */
+    public static Response gzippedJson(byte[] body) {
+        return new Response(200, JSON_TYPE, Map.of(), body, true, null);
+    }
+
+    public static Response stream(String contentType, ChunkSource chunks) {
+        return new Response(200, contentType, Map.of(), new byte[0], false, chunks);
+    }
+
+    public Response withStatus(int newStatus) {
+        return new Response(newStatus, contentType, headers, body, compressed, chunks);
+    }
+
+    public Response withHeader(String name, String value) {
+        Map<String, String> newHeaders = new LinkedHashMap<>(headers);
+        newHeaders.put(name, value);
+        return new Response(status, contentType, newHeaders, body, compressed, chunks);
+    }
+
+    /** Produces a streamed body. The server calls it on the event loop after the socket took the previous chunk. */
+    @FunctionalInterface
+    public interface ChunkSource {
+        /** Returns the next chunk, or null at the end of the body. */
+        byte @Nullable [] readChunk();
+    }
+}

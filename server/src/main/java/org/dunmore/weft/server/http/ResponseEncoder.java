@@ -1,0 +1,76 @@
+package org.dunmore.weft.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+
+/** Turns a {@link Response} into Netty's message: content coding, framing and CORS headers. */
+final class ResponseEncoder {
+    /** A smaller body fits in one IP packet as it is. */
+    private static final int MIN_COMPRESSED_BYTES = 1200;
+
+    static final Response PREFLIGHT = Response.EMPTY_OBJECT
+            .withHeader("access-control-allow-methods", "GET, HEAD, POST, PUT, DELETE, OPTIONS")
+            .withHeader("access-control-allow-headers", "Authorization, Content-Type, X-Requested-With")
+            .withHeader("access-control-max-age", "86400");
+
+    private ResponseEncoder() {}
+
+    static Response compressIfAccepted(Response response, Request request) {
+        if (response.compressed() || response.body().length < MIN_COMPRESSED_BYTES || !request.acceptsGzip()) {
+            return response;
+        }
+        return new Response(
+                response.status(), response.contentType(), response.headers(), gzip(response.body()), true, null);
+    }
+
+    /** Returns the whole message, or only its head if the body is streamed. */
+    static HttpResponse encodeResponse(Response response, boolean keepAlive) {
+        HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
+        HttpResponse message = response.chunks() != null
+                ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, status)
+                : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()));
+        HttpHeaders headers = message.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        if (response.chunks() != null) {
+            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        } else {
+            headers.addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+        }
+        if (response.compressed()) {
+            headers.add(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+        }
+        if (!keepAlive) {
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        }
+        response.headers().forEach(headers::set);
+        return message;
+    }
+
+    private static byte[] gzip(byte[] body) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(body.length / 3);
+        try (GZIPOutputStream stream = new GZIPOutputStream(output, 8192) {
+            {
+                def.setLevel(Deflater.BEST_SPEED);
+            }
+        }) {
+            stream.write(body);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+}

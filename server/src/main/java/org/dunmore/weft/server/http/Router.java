@@ -1,0 +1,141 @@
+package org.dunmore.weft.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.net.URLDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Maps a method and a path to a handler, and a handler's exception to a response.
+ *
+ * <p>In a pattern, <code>{name}</code> matches one segment. A literal segment takes precedence over a parameter.
+ */
+public final class Router {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+    private final PathNode root = new PathNode();
+    private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
+
+    public Router add(String method, String pattern, Handler handler) {
+        return addAsync(method, pattern, request -> CompletableFuture.completedFuture(handler.handle(request)));
+    }
+
+    public Router addAsync(String method, String pattern, AsyncHandler handler) {
+        Map<String, Integer> parameterIndexes = new HashMap<>();
+        String[] segments = pattern.split("/", -1);
+        for (int i = 0; i < segments.length; i++) {
+            if (segments[i].startsWith("{")) {
+                parameterIndexes.put(segments[i].substring(1, segments[i].length() - 1), i);
+            }
+        }
+        if (openNode(segments).routes.put(method, new Route(handler, parameterIndexes)) != null) {
+            throw new IllegalArgumentException("duplicate route " + method + " " + pattern);
+        }
+        return this;
+    }
+
+    /** Serves every route under {@code prefix} also with {@code aliasSegment} as the prefix's last segment. */
+    public void addAlias(String prefix, String aliasSegment) {
+        String[] segments = prefix.split("/", -1);
+        openNode(Arrays.copyOf(segments, segments.length - 1)).children.put(aliasSegment, openNode(segments));
+    }
+
+    /** Sets the function that turns the handlers' other exceptions into a {@link MatrixException}, where one applies. */
+    public void setExceptionMapper(Function<Throwable, Throwable> mapper) {
+        exceptionMapper = mapper;
+    }
+
+    /** Runs the matching handler. The result never fails. */
+    public CompletableFuture<Response> route(Request request) {
+        try {
+            return findHandler(request).handle(request).exceptionally(exception -> toResponse(request, exception));
+        } catch (RuntimeException e) {
+            return CompletableFuture.completedFuture(toResponse(request, e));
+        }
+    }
+
+    private AsyncHandler findHandler(Request request) {
+        String[] segments = request.getRawPath().split("/", -1);
+        PathNode node = findNode(root, segments, 0);
+        if (node == null) {
+            throw new MatrixException(404, "M_UNRECOGNIZED", "this server has no endpoint at the request's path");
+        }
+        Route route = node.routes.get(request.getMethod().equals("HEAD") ? "GET" : request.getMethod());
+        if (route == null) {
+            throw new MatrixException(405, "M_UNRECOGNIZED", "this endpoint accepts only " + node.routes.keySet());
+        }
+        Map<String, String> parameters = new HashMap<>();
+        route.parameterIndexes.forEach((name, index) -> parameters.put(name, decodeSegment(segments[index])));
+        request.setPathParameters(parameters);
+        return route.handler;
+    }
+
+    private static @Nullable PathNode findNode(@Nullable PathNode node, String[] segments, int index) {
+        if (node == null) {
+            return null;
+        }
+        if (index == segments.length) {
+            return node.routes.isEmpty() ? null : node;
+        }
+        PathNode match = findNode(node.children.get(segments[index]), segments, index + 1);
+        return match != null ? match : findNode(node.children.get(PathNode.PARAMETER), segments, index + 1);
+    }
+
+    private PathNode openNode(String[] segments) {
+        PathNode node = root;
+        for (String segment : segments) {
+            String key = segment.startsWith("{") ? PathNode.PARAMETER : segment;
+            node = node.children.computeIfAbsent(key, _ -> new PathNode());
+        }
+        return node;
+    }
+
+    private static String decodeSegment(String segment) {
+        try {
+            return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw MatrixException.invalidParameter("the path has an invalid percent-encoding");
+        }
+    }
+
+    private Response toResponse(Request request, Throwable exception) {
+        Throwable cause = exception instanceof CompletionException ? requireNonNull(exception.getCause()) : exception;
+        if (exceptionMapper.apply(cause) instanceof MatrixException matrixException) {
+            return matrixException.toResponse();
+        }
+        LOG.error("{} {} failed", request.getMethod(), request.getRawPath().replaceAll("[^!-~]", "?"), cause);
+        return new MatrixException(500, "M_UNKNOWN", "internal error; the server's log has the cause").toResponse();
+    }
+
+    /** Answers a request at once, on the event loop. */
+    @FunctionalInterface
+    public interface Handler {
+        Response handle(Request request);
+    }
+
+    /** Answers a request later. The future must complete on the event loop, unless the client has disconnected. */
+    @FunctionalInterface
+    public interface AsyncHandler {
+        CompletableFuture<Response> handle(Request request);
+    }
+
+    private record Route(AsyncHandler handler, Map<String, Integer> parameterIndexes) {}
+
+    private static final class PathNode {
+        /** The key of the child for a parameter. No segment can equal it. */
+        static final String PARAMETER = "/";
+
+        final Map<String, PathNode> children = new HashMap<>();
+        final Map<String, Route> routes = new TreeMap<>();
+    }
+}
