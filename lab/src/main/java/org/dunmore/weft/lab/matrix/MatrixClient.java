@@ -1,0 +1,122 @@
+package org.dunmore.weft.lab.matrix;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.URLEncoder;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One user's asynchronous view of the Matrix client API. Responses that can be large are returned as JSON bytes, for
+ * the caller to parse as a stream.
+ */
+public record MatrixClient(HttpEndpoint endpoint, String userId, String accessToken) {
+    private static final String PREFIX = "/_matrix/client/v3";
+    private static final byte[] NO_BODY = {};
+
+    /** Registers {@code username} with {@code m.login.dummy}. Lab servers accept a null {@code password}. */
+    public static CompletableFuture<MatrixClient> registerUser(
+            HttpEndpoint endpoint, String username, @Nullable String password) {
+        ObjectNode body = createObject().put("username", username);
+        body.putObject("auth").put("type", "m.login.dummy");
+        if (password != null) {
+            body.put("password", password);
+        }
+        return endpoint.sendRequest(HttpMethod.POST, PREFIX + "/register", null, encodeJson(body))
+                .thenApply(JsonMapper.shared()::readTree)
+                .thenApply(response -> new MatrixClient(
+                        endpoint,
+                        response.required("user_id").asString(),
+                        response.required("access_token").asString()));
+    }
+
+    public static ObjectNode createObject() {
+        return JsonMapper.shared().createObjectNode();
+    }
+
+    public static ObjectNode createTextContent(String body) {
+        return createObject().put("msgtype", "m.text").put("body", body);
+    }
+
+    /** Returns the same login on another connection pool. */
+    public MatrixClient withEndpoint(HttpEndpoint other) {
+        return new MatrixClient(other, userId, accessToken);
+    }
+
+    /** Creates a public room with shared history and returns its ID. */
+    public CompletableFuture<String> createRoom(String name) {
+        ObjectNode body = createObject().put("name", name).put("preset", "public_chat");
+        return requestField(HttpMethod.POST, "/createRoom", body, "room_id");
+    }
+
+    /** Joins through the server named {@code via} and returns the room's ID. */
+    public CompletableFuture<String> joinRoom(String roomId, String via) {
+        String path = "/join/" + encodeSegment(roomId) + "?via=" + encodeSegment(via);
+        return requestField(HttpMethod.POST, path, createObject(), "room_id");
+    }
+
+    /** Sends an {@code m.room.message} and returns its event ID. */
+    public CompletableFuture<String> sendMessage(String roomId, String transactionId, JsonNode content) {
+        String path = getRoomPath(roomId) + "/send/m.room.message/" + encodeSegment(transactionId);
+        return requestField(HttpMethod.PUT, path, content, "event_id");
+    }
+
+    /** Sends a state event and returns its event ID. */
+    public CompletableFuture<String> sendState(String roomId, String type, String stateKey, JsonNode content) {
+        return requestField(HttpMethod.PUT, getStatePath(roomId, type, stateKey), content, "event_id");
+    }
+
+    public CompletableFuture<JsonNode> getStateContent(String roomId, String type, String stateKey) {
+        return getBytes(getStatePath(roomId, type, stateKey)).thenApply(JsonMapper.shared()::readTree);
+    }
+
+    public CompletableFuture<byte[]> getRoomState(String roomId) {
+        return getBytes(getRoomPath(roomId) + "/state");
+    }
+
+    /** Fails with status 404 if the server does not serve {@code eventId} to this user. */
+    public CompletableFuture<byte[]> getEvent(String roomId, String eventId) {
+        return getBytes(getRoomPath(roomId) + "/event/" + encodeSegment(eventId));
+    }
+
+    /** Returns a page of history, newest event first. A null {@code from} starts at the end of the room. */
+    public CompletableFuture<byte[]> getEarlierMessages(String roomId, @Nullable String from, int limit) {
+        return getBytes(getRoomPath(roomId) + "/messages?dir=b&limit=" + limit
+                + (from == null ? "" : "&from=" + encodeSegment(from)));
+    }
+
+    /** Long-polls {@code /sync}. A null {@code since} requests an initial sync. */
+    public CompletableFuture<byte[]> syncEvents(@Nullable String since, int timeoutMs) {
+        return getBytes(since == null ? "/sync" : "/sync?timeout=" + timeoutMs + "&since=" + encodeSegment(since));
+    }
+
+    public static String encodeSegment(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    private CompletableFuture<byte[]> getBytes(String path) {
+        return endpoint.sendRequest(HttpMethod.GET, PREFIX + path, accessToken, NO_BODY);
+    }
+
+    private CompletableFuture<String> requestField(HttpMethod method, String path, JsonNode body, String field) {
+        return endpoint.sendRequest(method, PREFIX + path, accessToken, encodeJson(body))
+                .thenApply(response ->
+                        JsonMapper.shared().readTree(response).required(field).asString());
+    }
+
+    private static byte[] encodeJson(JsonNode body) {
+        return JsonMapper.shared().writeValueAsBytes(body);
+    }
+
+    private static String getRoomPath(String roomId) {
+        return "/rooms/" + encodeSegment(roomId);
+    }
+
+    private static String getStatePath(String roomId, String type, String stateKey) {
+        return getRoomPath(roomId) + "/state/" + encodeSegment(type) + "/" + encodeSegment(stateKey);
+    }
+}
