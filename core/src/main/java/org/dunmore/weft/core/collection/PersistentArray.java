@@ -100,6 +100,7 @@ public final class PersistentArray<T> {
             rootShift = original.rootShift;
         }
 
+        @SuppressWarnings("ReferenceEquality")
         public void set(int index, @Nullable T element) {
             while (index >>> rootShift >= WIDTH) {
                 originalRoot = raiseNode(originalRoot, 0, BITS);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** An immutable set of non-negative integers, in fixed-size chunks that versions share. */
+@SuppressWarnings("ReferenceEquality") // Identical chunks are skipped without a comparison of their words.
 public final class PersistentBitSet {
     private static final int CHUNK_SHIFT = 11;
     private static final int CHUNK_WORDS = 1 << (CHUNK_SHIFT - 6);

@@ -1,0 +1,89 @@
+package org.dunmore.weft.core.state;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventTypes;
+import tools.jackson.databind.JsonNode;
+
+/** An event with its verdict and state, computed from the definitions with no index and no cache. */
+final class ReferenceEvent {
+    final Event event;
+    final String sender;
+    final String type;
+    final String stateKey;
+    final String key;
+    final JsonNode content;
+    final List<ReferenceEvent> parents;
+    final Set<ReferenceEvent> ancestors = new LinkedHashSet<>();
+    final List<ReferenceEvent> frontier;
+    final Map<String, ReferenceEvent> stateBefore;
+    final Map<String, ReferenceEvent> stateAfter;
+    final Map<String, ReferenceEvent> authEvents = new TreeMap<>();
+    final ReferenceEvent create;
+    final boolean followsCreate;
+    final boolean isAuthorized;
+
+    ReferenceEvent(Event event, List<ReferenceEvent> parents) {
+        this.event = event;
+        this.parents = parents;
+        sender = event.body().sender();
+        type = event.body().type();
+        stateKey = event.body().stateKey();
+        key = type + "|" + stateKey;
+        content = Json.MAPPER.readTree(event.body().content());
+        create = parents.isEmpty() ? this : parents.getFirst().create;
+        for (ReferenceEvent parent : parents) {
+            ancestors.add(parent);
+            ancestors.addAll(parent.ancestors);
+        }
+        List<ReferenceEvent> accepted =
+                ancestors.stream().filter(ReferenceEvent::isAcceptedState).toList();
+        frontier = accepted.stream()
+                .filter(candidate -> accepted.stream().noneMatch(other -> other.ancestors.contains(candidate)))
+                .toList();
+        stateBefore = ReferenceResolver.resolve(
+                frontier.stream().map(element -> element.stateAfter).toList());
+        followsCreate = stateBefore.keySet().equals(Set.of(ReferenceRules.CREATE));
+        for (String authKey : selectAuthKeys()) {
+            if (stateBefore.containsKey(authKey)) {
+                authEvents.put(authKey, stateBefore.get(authKey));
+            }
+        }
+        isAuthorized = parents.isEmpty() || new ReferenceRules(create, stateBefore).isAuthorized(this);
+        stateAfter = new TreeMap<>(stateBefore);
+        if (isAcceptedState()) {
+            stateAfter.put(key, this);
+        }
+    }
+
+    boolean isAcceptedState() {
+        return isAuthorized && stateKey != null;
+    }
+
+    String getMembership() {
+        return content.path("membership").asString("");
+    }
+
+    boolean isPowerEvent() {
+        return List.of(EventTypes.POWER_LEVELS, EventTypes.JOIN_RULES, EventTypes.SEAL)
+                        .contains(type)
+                || (getMembership().matches("leave|ban") && !sender.equals(stateKey));
+    }
+
+    private List<String> selectAuthKeys() {
+        List<String> keys = new ArrayList<>(List.of(ReferenceRules.POWER_LEVELS, ReferenceRules.getMemberKey(sender)));
+        if (type.equals(EventTypes.MEMBER) || type.equals(EventTypes.SEAL)) {
+            keys.add(key);
+        }
+        if (getMembership().matches("join|invite|knock")) {
+            keys.add(ReferenceRules.JOIN_RULES);
+        }
+        return keys;
+    }
+}

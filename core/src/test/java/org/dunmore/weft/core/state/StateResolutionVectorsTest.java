@@ -1,0 +1,138 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.auth.StateChangeParser;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Runs ruma's state resolution vectors. The two room version 11 cases expect v2.0 results and do not apply. */
+class StateResolutionVectorsTest {
+    private static final Path VECTORS_DIRECTORY = Path.of("../../shared/vectors/state-resolution");
+
+    /** By label, so that the rank of a label gives an event ID with the same order. */
+    private final TreeMap<String, JsonNode> fixtures = new TreeMap<>();
+
+    private final List<String> labels = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "minimal_private_chat",
+                "minimal_public_chat",
+                "origin_server_ts_tiebreak",
+                "ban_vs_power_levels",
+                "topic_vs_power_levels",
+                "msc4297_problem_a_state_res_v2_1",
+                "msc4297_problem_b_state_res_v2_1"
+            })
+    void resolvesToExpectedState(String caseName) {
+        assumeTrue(
+                Files.isDirectory(VECTORS_DIRECTORY), "skipped: no vectors in " + VECTORS_DIRECTORY.toAbsolutePath());
+        JsonNode testCase = readFile("cases.json")
+                .valueStream()
+                .filter(candidate -> candidate.get("name").asString().equals(caseName))
+                .findFirst()
+                .orElseThrow();
+        for (JsonNode file : testCase.get("events")) {
+            for (JsonNode fixture : readFile(file.asString())) {
+                labels.add(fixture.get("event_id").asString());
+                fixtures.put(labels.getLast(), fixture);
+            }
+        }
+        RoomState resolved = testCase.has("state_sets") ? resolveStateSets(testCase.get("state_sets")) : resolveGraph();
+
+        List<String> actual = new ArrayList<>();
+        resolved.forEach(event -> actual.add(labels.get(event.position())));
+        assertThat(actual)
+                .containsExactlyInAnyOrderElementsOf(
+                        readFile(testCase.get("expected").asString())
+                                .valueStream()
+                                .map(entry -> entry.get("event_id").asString())
+                                .toList());
+    }
+
+    private RoomState resolveGraph() {
+        StateGraph graph = new StateGraph(new MemoryStore(), 1);
+        int[] frontiersAfter = new int[labels.size()];
+        for (int index = 0; index < labels.size(); index++) {
+            int[] frontiers = findIndexes(fixtures.get(labels.get(index)).get("prev_events"))
+                    .intStream()
+                    .map(parent -> frontiersAfter[parent])
+                    .toArray();
+            int frontier = graph.mergeFrontiers(frontiers, frontiers.length);
+            assertThat(graph.findViolation(frontier, convertEvent(index))).isNull();
+            frontiersAfter[index] = graph.addStateEvent(frontier, convertEvent(index), index);
+        }
+        return graph.getState(graph.mergeFrontiers(frontiersAfter, frontiersAfter.length));
+    }
+
+    private RoomState resolveStateSets(JsonNode stateFiles) {
+        WorkCounter work = new WorkCounter();
+        AuthGraph graph = new AuthGraph(work);
+        Mainlines mainlines = new Mainlines(graph);
+        StateChangeParser parser = new StateChangeParser(graph.keys);
+        StateChange create = parser.parseCreate(convertEvent(0).body());
+        graph.addEvent(convertEvent(0), 0, create, 0, RoomState.EMPTY);
+        for (int index = 1; index < labels.size(); index++) {
+            IntArrayList authIndexes =
+                    findIndexes(fixtures.get(labels.get(index)).get("auth_events"));
+            authIndexes.add(0);
+            RoomState authState = RoomState.EMPTY.toggleEvents(authIndexes, graph);
+            Event event = convertEvent(index);
+            StateChange change = parser.parseChange(event.body(), create, authState.getPowerLevels(), index == 1);
+            graph.addEvent(event, index, change, 0, authState);
+            if (change.kind() == StateChange.Kind.POWER_LEVELS) {
+                mainlines.addEvent(index);
+            }
+        }
+        return new StateResolver(graph, mainlines, work)
+                .resolveStates(stateFiles
+                        .valueStream()
+                        .map(file -> RoomState.EMPTY.toggleEvents(findIndexes(readFile(file.asString())), graph))
+                        .toArray(RoomState[]::new));
+    }
+
+    /** Returns the event {@code index}, converted to room version 12. */
+    private Event convertEvent(int index) {
+        JsonNode fixture = fixtures.get(labels.get(index));
+        ObjectNode content = (ObjectNode) fixture.get("content");
+        if (index == 0) {
+            content.put("room_version", "12");
+        }
+        if (content.get("users") instanceof ObjectNode users) {
+            users.remove(fixtures.get(labels.getFirst()).get("sender").asString());
+        }
+        return TestEvents.createEvent(
+                fixtures.headMap(labels.get(index)).size(),
+                index == 0,
+                fixture.get("origin_server_ts").asLong(),
+                new EventBody(
+                        fixture.get("sender").asString(),
+                        fixture.get("type").asString(),
+                        fixture.get("state_key").asString(),
+                        Json.MAPPER.writeValueAsBytes(content)));
+    }
+
+    private IntArrayList findIndexes(JsonNode labelArray) {
+        return IntArrayList.toList(labelArray.valueStream().mapToInt(label -> labels.indexOf(label.asString())));
+    }
+
+    private static JsonNode readFile(String relativePath) {
+        return Json.MAPPER.readTree(VECTORS_DIRECTORY.resolve(relativePath));
+    }
+}

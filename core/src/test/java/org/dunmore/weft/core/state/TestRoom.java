@@ -1,0 +1,76 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.store.MemoryStore;
+
+/** A {@link StateGraph} with a current frontier, and timestamps that ascend. */
+final class TestRoom {
+    static final String CREATOR = "@creator:home";
+
+    final MemoryStore store = new MemoryStore();
+    StateGraph graph = new StateGraph(store, 1);
+    int frontier = StateGraph.EMPTY_FRONTIER;
+    private int eventCount;
+
+    /** Returns a public room that {@link #CREATOR} and {@code members} have joined, without power levels. */
+    static TestRoom createPublicRoom(String... members) {
+        TestRoom room = new TestRoom();
+        room.accept(TestEvents.createBody(CREATOR, EventTypes.CREATE, "", "{}"));
+        room.setMembership(CREATOR, CREATOR, "join");
+        room.setJoinRule("public");
+        for (String member : members) {
+            room.setMembership(member, member, "join");
+        }
+        return room;
+    }
+
+    String findViolation(EventBody body) {
+        return graph.findViolation(frontier, createEvent(body));
+    }
+
+    /** Requires that {@code body} is authorized, adds it if it is a state event, and returns the new frontier. */
+    int accept(EventBody body) {
+        Event event = createEvent(body);
+        assertThat(graph.findViolation(frontier, event)).isNull();
+        if (body.isState()) {
+            frontier = graph.addStateEvent(frontier, event, eventCount);
+        }
+        return frontier;
+    }
+
+    int setMembership(String sender, String target, String membership) {
+        return accept(TestEvents.createMemberBody(sender, target, membership));
+    }
+
+    int setJoinRule(String rule) {
+        return accept(TestEvents.createBody(CREATOR, EventTypes.JOIN_RULES, "", "{'join_rule':'" + rule + "'}"));
+    }
+
+    int setPowerLevels(String content) {
+        return accept(TestEvents.createBody(CREATOR, EventTypes.POWER_LEVELS, "", content));
+    }
+
+    int merge(int... frontiers) {
+        frontier = graph.mergeFrontiers(frontiers, frontiers.length);
+        return frontier;
+    }
+
+    RoomState getState() {
+        return graph.getState(frontier);
+    }
+
+    void commitAndReload() {
+        graph.commit();
+        graph = new StateGraph(store, 1);
+    }
+
+    private Event createEvent(EventBody body) {
+        eventCount++;
+        boolean isRoot = frontier == StateGraph.EMPTY_FRONTIER && body.type().equals(EventTypes.CREATE);
+        return TestEvents.createEvent(eventCount, isRoot, eventCount, body);
+    }
+}
