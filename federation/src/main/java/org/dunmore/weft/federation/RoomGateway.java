@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -38,6 +39,25 @@ public interface RoomGateway {
 
     /** Sets the function from a peer's name and request to the response, which is at most 256 KiB. */
     void setQueryHandler(BiFunction<String, byte[], byte[]> handler);
+
+    /**
+     * Returns the monotonic time at which {@code serverName} answered this server's direct offer of the ban or kick at
+     * {@code position}, or -1. After a restart a standing ban is offered again on the first call.
+     */
+    long getHandOverMillis(RoomId roomId, int position, String serverName);
+
+    RoomStatus getRoomStatus(RoomId roomId);
+
+    /** Asks the reachable member servers whether they hold an event, and counts those that do, this one included. */
+    CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId);
+
+    /**
+     * A room's replication as this server sees it. Other servers' claims go into it unverified.
+     *
+     * @param unreachableSince the wall-clock time since which each member server has been out of contact
+     * @param pendingEventCount the events that peers have announced in a running catch-up and not yet delivered
+     */
+    record RoomStatus(List<String> memberServers, Map<String, Long> unreachableSince, int pendingEventCount) {}
 
     /**
      * An invite to a room whose history this server does not follow.

@@ -1,5 +1,8 @@
 package org.dunmore.weft.core.event;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerKey;
 
 /**
@@ -26,6 +29,12 @@ public record Event(
     /** Returns whether this is the event without parents from which the room's ID derives. */
     public boolean isRoot() {
         return roomReference.equals(EventId.ZERO);
+    }
+
+    /** Returns {@code previous}, if there is one, then {@code parents}. */
+    public List<EventId> getCitedIds() {
+        return Stream.concat(Stream.of(previous).filter(_ -> sequence > 1), Arrays.stream(parents))
+                .toList();
     }
 
     public RoomId getRoomId() {

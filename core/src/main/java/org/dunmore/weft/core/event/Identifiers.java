@@ -20,6 +20,10 @@ public final class Identifiers {
         return text.length() <= MAX_BYTES && USER_ID_PATTERN.matcher(text).matches();
     }
 
+    public static boolean isUserOfServer(String userId, String serverName) {
+        return isUserId(userId) && getServerName(userId).equals(serverName);
+    }
+
     /** Returns the text after the first colon of {@code userId}. */
     public static String getServerName(String userId) {
         return userId.substring(userId.indexOf(':') + 1);

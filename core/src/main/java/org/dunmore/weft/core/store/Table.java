@@ -11,7 +11,6 @@ public enum Table {
     ROOMS(0x10),
     ROWS(0x11),
     LARGE_CONTENT(0x12),
-    CHECKPOINTS(0x13),
     ORIGINS(0x14),
     ID_INDEX(0x15),
     BRANCH_INDEX(0x16),
@@ -28,7 +27,7 @@ public enum Table {
     DESCRIPTORS(0x40),
     REVOCATIONS(0x41),
     INBOUND_INVITES(0x42),
-    DELIVERED_INVITES(0x43),
+    OUTBOX(0x43),
     HANDED_OVER_ROOMS(0x44),
 
     // Client API: 0x50-0x7F

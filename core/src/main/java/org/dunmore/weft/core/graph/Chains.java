@@ -1,0 +1,186 @@
+package org.dunmore.weft.core.graph;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The origins, branches and tips of a room. Stored at checkpoints; the rows after the last one are replayed. */
+public final class Chains {
+    /** The store records the first event of each branch in each window of this many positions. */
+    private static final int SAMPLE_WINDOW = 1024;
+
+    private final KeyValueStore store;
+    private final int roomNumber;
+    private final List<Origin> origins = new ArrayList<>();
+    private final Map<ServerKey, Origin> originsByKey = new HashMap<>();
+    private final List<Branch> branches = new ArrayList<>();
+    private final Int2ObjectLinkedOpenHashMap<Branch> tipsByPosition = new Int2ObjectLinkedOpenHashMap<>();
+    private final BitSet modifiedBranches = new BitSet();
+
+    Chains(KeyValueStore store, int roomNumber) {
+        this.store = store;
+        this.roomNumber = roomNumber;
+        store.scanPrefix(Table.ORIGINS.createKey(roomNumber), (_, value) -> {
+            addOrigin(ServerCertificate.readTrusted(new ByteReader(value)));
+            return true;
+        });
+        store.scanPrefix(Table.BRANCHES.createKey(roomNumber), (_, value) -> {
+            addBranch(Branch.read(branches.size(), new ByteReader(value), origins));
+            return true;
+        });
+        for (Branch branch : getBranchesByHeadPosition()) {
+            recordHead(branch);
+        }
+    }
+
+    public List<Origin> getOrigins() {
+        return Collections.unmodifiableList(origins);
+    }
+
+    public @Nullable Origin findOrigin(ServerKey key) {
+        return originsByKey.get(key);
+    }
+
+    public int getBranchCount() {
+        return branches.size();
+    }
+
+    public Branch getBranch(int index) {
+        return branches.get(index);
+    }
+
+    /** Returns the branches whose head no event cites, by ascending position. */
+    public Collection<Branch> getTips() {
+        return Collections.unmodifiableCollection(tipsByPosition.values());
+    }
+
+    /**
+     * Returns the position of an event of {@code branch} whose sequence is at most {@code sequence} and which lies less
+     * than {@link #SAMPLE_WINDOW} positions before the event with that sequence; or of the branch's first event.
+     */
+    public int findSamplePosition(Branch branch, int sequence) {
+        if (sequence >= branch.headSequence) {
+            return branch.headPosition;
+        }
+        int[] position = {branch.firstPosition};
+        if (sequence > branch.firstSequence) {
+            store.scanBackward(
+                    Table.BRANCH_INDEX.createKey(roomNumber, branch.index),
+                    Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence + 1),
+                    (_, value) -> {
+                        position[0] = new ByteReader(value).readVarint();
+                        return false;
+                    });
+        }
+        return position[0];
+    }
+
+    List<Branch> getBranchesByHeadPosition() {
+        return branches.stream()
+                .sorted(Comparator.comparingInt(Branch::getHeadPosition))
+                .toList();
+    }
+
+    /** Returns the branch that {@code row} extends or starts, and stores what a replay of the rows cannot derive. */
+    Branch assignBranch(NewRow row, int position, EventLog log) {
+        ServerCertificate certificate = row.certificate();
+        Origin origin = originsByKey.get(certificate.key());
+        if (origin == null) {
+            origin = addOrigin(certificate);
+            ByteWriter value = new ByteWriter();
+            certificate.writeTrusted(value);
+            store.put(Table.ORIGINS.createKey(roomNumber, origin.index), value.toByteArray());
+        }
+        int sequence = row.event().sequence();
+        Branch branch = findBranch(origin, sequence, row.parentPositions(), position, log);
+        if (branch.headPosition / SAMPLE_WINDOW != position / SAMPLE_WINDOW) {
+            store.put(
+                    Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence),
+                    new ByteWriter(10).writeVarint(position).toByteArray());
+        }
+        return branch;
+    }
+
+    void replayRow(StoredEvent event, EventLog log) {
+        int[] parentPositions = event.getParentPositions();
+        Origin origin = origins.get(event.getOriginIndex());
+        Branch branch = findBranch(origin, event.getSequence(), parentPositions, event.getPosition(), log);
+        extendBranch(branch, event.getId(), event.getSequence(), parentPositions, event.getPosition());
+    }
+
+    void extendBranch(Branch branch, EventId id, int sequence, int[] parentPositions, int position) {
+        for (int parentPosition : parentPositions) {
+            Branch cited = tipsByPosition.remove(parentPosition);
+            if (cited != null) {
+                cited.citingIndex = branch.index;
+                cited.citingSequence = sequence;
+                modifiedBranches.set(cited.index);
+            }
+        }
+        branch.headId = id;
+        branch.headSequence = sequence;
+        branch.headPosition = position;
+        branch.citingIndex = Branch.NONE;
+        modifiedBranches.set(branch.index);
+        recordHead(branch);
+    }
+
+    void storeCheckpoint() {
+        modifiedBranches.stream()
+                .forEach(index -> store.put(
+                        Table.BRANCHES.createKey(roomNumber, index),
+                        branches.get(index).encode()));
+        modifiedBranches.clear();
+    }
+
+    private Branch findBranch(Origin origin, int sequence, int[] parentPositions, int position, EventLog log) {
+        int parentIndex = Branch.NONE;
+        if (sequence > 1) {
+            if (origin.getLatestBranch().headPosition == parentPositions[0]) {
+                return origin.getLatestBranch();
+            }
+            parentIndex = log.getEvent(parentPositions[0]).getBranchIndex();
+            if (branches.get(parentIndex).headPosition == parentPositions[0]) {
+                return branches.get(parentIndex);
+            }
+        }
+        Branch branch = new Branch(branches.size(), origin, parentIndex, sequence, position);
+        branch.headPosition = position;
+        addBranch(branch);
+        return branch;
+    }
+
+    private void recordHead(Branch branch) {
+        branch.origin.latestBranch = branch;
+        branch.origin.maxSequence = Math.max(branch.origin.maxSequence, branch.headSequence);
+        if (branch.isTip()) {
+            tipsByPosition.put(branch.headPosition, branch);
+        }
+    }
+
+    private Origin addOrigin(ServerCertificate certificate) {
+        Origin origin = new Origin(origins.size(), certificate);
+        origins.add(origin);
+        originsByKey.put(certificate.key(), origin);
+        return origin;
+    }
+
+    private void addBranch(Branch branch) {
+        branches.add(branch);
+        branch.origin.branches.add(branch);
+    }
+}

@@ -1,0 +1,117 @@
+package org.dunmore.weft.core.graph;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** A set of a room's events that holds a prefix of each branch. Every causally closed set has this form. */
+public final class EventSet {
+    private final Room room;
+    private int[] maxSequences;
+
+    public EventSet(Room room) {
+        this.room = room;
+        maxSequences = new int[room.getChains().getBranchCount()];
+    }
+
+    /**
+     * Returns the event at {@code position} and all its ancestors. The scan goes back until it has settled every branch,
+     * which takes as many rows as are concurrent with the event, so cache the result.
+     */
+    public static EventSet computeCausalPast(Room room, int position) {
+        EventSet past = new EventSet(room);
+        List<Branch> branches = room.getChains().getBranchesByHeadPosition();
+        BitSet citedDistances = new BitSet();
+        BitSet reachedBranches = new BitSet();
+        citedDistances.set(0);
+        for (int distance = 0; distance <= position; distance++) {
+            StoredEvent event = room.getEvent(position - distance);
+            if (citedDistances.get(distance) || past.contains(event)) {
+                past.add(event);
+                reachedBranches.set(event.getBranchIndex());
+                for (int parentPosition : event.getParentPositions()) {
+                    citedDistances.set(position - parentPosition);
+                }
+            }
+            if (distance >= 16 && Integer.bitCount(distance) <= 2) {
+                past.addCitedBranches(branches);
+                if (branches.stream()
+                        .allMatch(branch -> reachedBranches.get(branch.index)
+                                || past.containsHead(branch)
+                                || branch.firstPosition >= event.getPosition())) {
+                    break;
+                }
+            }
+        }
+        return past;
+    }
+
+    public boolean contains(StoredEvent event) {
+        return event.getSequence() <= getMaxSequence(event.getBranchIndex());
+    }
+
+    /** Adds {@code event} and the earlier events of its chain. */
+    public void add(StoredEvent event) {
+        addPrefix(event.getBranchIndex(), event.getSequence());
+    }
+
+    /** Adds a branch's chain up to {@code sequence}, which may lie beyond the branch's present head. */
+    public void addPrefix(int branchIndex, int sequence) {
+        int index = branchIndex;
+        int maxSequence = sequence;
+        while (index != Branch.NONE && getMaxSequence(index) < maxSequence) {
+            if (index >= maxSequences.length) {
+                maxSequences = Arrays.copyOf(maxSequences, index + 1 + index / 4);
+            }
+            maxSequences[index] = maxSequence;
+            Branch branch = room.getChains().getBranch(index);
+            index = branch.parentIndex;
+            maxSequence = branch.firstSequence - 1;
+        }
+    }
+
+    /** Adds each branch whose head was first cited by an event of this set, transitively. */
+    public void addCitedBranches() {
+        addCitedBranches(room.getChains().getBranchesByHeadPosition());
+    }
+
+    private void addCitedBranches(List<Branch> branchesByHeadPosition) {
+        for (Branch branch : branchesByHeadPosition.reversed()) {
+            if (!branch.isTip() && branch.citingSequence <= getMaxSequence(branch.citingIndex)) {
+                addPrefix(branch.index, branch.headSequence);
+            }
+        }
+    }
+
+    /** Returns a position below which this set holds every event; the room's length if it holds them all. */
+    public int findFirstGapBound() {
+        Chains chains = room.getChains();
+        int bound = room.getLength();
+        for (int index = 0; index < chains.getBranchCount(); index++) {
+            Branch branch = chains.getBranch(index);
+            if (!containsHead(branch) && branch.firstPosition < bound) {
+                bound = Math.min(bound, chains.findSamplePosition(branch, getMaxSequence(index) + 1));
+            }
+        }
+        return bound;
+    }
+
+    /** Returns how many of the room's events this set lacks. */
+    public int countMissing() {
+        Chains chains = room.getChains();
+        int count = 0;
+        for (int index = 0; index < chains.getBranchCount(); index++) {
+            Branch branch = chains.getBranch(index);
+            count += Math.max(0, branch.headSequence - Math.max(getMaxSequence(index), branch.firstSequence - 1));
+        }
+        return count;
+    }
+
+    private boolean containsHead(Branch branch) {
+        return getMaxSequence(branch.index) >= branch.headSequence;
+    }
+
+    private int getMaxSequence(int branchIndex) {
+        return branchIndex < maxSequences.length ? maxSequences[branchIndex] : 0;
+    }
+}

@@ -1,0 +1,130 @@
+package org.dunmore.weft.core.graph;
+
+import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/**
+ * Finds a position by event ID. An entry is 32 bits of the ID and the position, and the log confirms each match.
+ *
+ * <p>The newest entries are in hash tables. Each full generation is stored as 256 values, by the ID's first byte, so
+ * indexing costs 1/32 of a write for each event and a look-up of an old ID scans 1/256 of the index.
+ */
+final class IdIndex {
+    static final int GENERATION_SIZE = 8192;
+    private static final int BUCKET_COUNT = 256;
+
+    private final KeyValueStore store;
+    private final int roomNumber;
+    private final EventLog log;
+
+    // Open addressing. An entry is 40 bits of the ID, then 1 + the offset in the generation; 0 is a free slot.
+    private long[] currentTable = new long[16];
+    private long[] previousTable = new long[1];
+    private int generationStart;
+
+    IdIndex(KeyValueStore store, int roomNumber, EventLog log, int generationStart) {
+        this.store = store;
+        this.roomNumber = roomNumber;
+        this.log = log;
+        this.generationStart = generationStart;
+    }
+
+    /** Adds the event at {@code position}, which must follow the last one added. */
+    void add(EventId id, int position) {
+        int entryCount = position - generationStart + 1;
+        if (entryCount * 2 > currentTable.length) {
+            long[] oldTable = currentTable;
+            currentTable = new long[oldTable.length * 4];
+            Arrays.stream(oldTable).filter(entry -> entry != 0).forEach(this::insertEntry);
+        }
+        insertEntry(getPrefix(id) << 24 | entryCount);
+        if (entryCount == GENERATION_SIZE) {
+            storeGeneration();
+        }
+    }
+
+    /** Returns the position of {@code id} if it is among the newest events, else -1, without a scan of the store. */
+    int findRecentPosition(EventId id) {
+        int position = probeTable(currentTable, generationStart, id);
+        return position >= 0 ? position : probeTable(previousTable, generationStart - GENERATION_SIZE, id);
+    }
+
+    /** Returns the position of {@code id} if it is in a stored generation, else -1. */
+    int findStoredPosition(EventId id) {
+        if (generationStart == 0) {
+            return -1;
+        }
+        long prefix = getPrefix(id);
+        int bucket = (int) (prefix >>> 32);
+        int[] position = {-1};
+        store.scanBackward(
+                Table.ID_INDEX.createKey(roomNumber, bucket),
+                Table.ID_INDEX.createKey(roomNumber, bucket + 1),
+                (_, value) -> {
+                    ByteReader reader = new ByteReader(value);
+                    while (position[0] < 0 && reader.getRemaining() > 0) {
+                        long entry = reader.readLong();
+                        if ((int) (entry >>> 32) == (int) prefix && hasId((int) entry, id)) {
+                            position[0] = (int) entry;
+                        }
+                    }
+                    return position[0] < 0;
+                });
+        return position[0];
+    }
+
+    private int probeTable(long[] table, int startPosition, EventId id) {
+        long prefix = getPrefix(id);
+        int mask = table.length - 1;
+        for (int slot = (int) prefix & mask; table[slot] != 0; slot = (slot + 1) & mask) {
+            int position = startPosition + getOffset(table[slot]);
+            if (table[slot] >>> 24 == prefix && hasId(position, id)) {
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    private void insertEntry(long entry) {
+        int mask = currentTable.length - 1;
+        int slot = (int) (entry >>> 24) & mask;
+        while (currentTable[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        currentTable[slot] = entry;
+    }
+
+    private void storeGeneration() {
+        ByteWriter[] buckets = new ByteWriter[BUCKET_COUNT];
+        Arrays.setAll(buckets, _ -> new ByteWriter(384));
+        for (long entry : currentTable) {
+            if (entry != 0) {
+                buckets[(int) (entry >>> 56)]
+                        .writeInt((int) (entry >>> 24))
+                        .writeInt(generationStart + getOffset(entry));
+            }
+        }
+        for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+            store.put(Table.ID_INDEX.createKey(roomNumber, bucket, generationStart), buckets[bucket].toByteArray());
+        }
+        previousTable = currentTable;
+        currentTable = new long[previousTable.length];
+        generationStart += GENERATION_SIZE;
+    }
+
+    private boolean hasId(int position, EventId id) {
+        return log.getEvent(position).getId().equals(id);
+    }
+
+    private static long getPrefix(EventId id) {
+        return id.word0() >>> 24;
+    }
+
+    private static int getOffset(long entry) {
+        return (int) (entry & 0xFFFFFF) - 1;
+    }
+}

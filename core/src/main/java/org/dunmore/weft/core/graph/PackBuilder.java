@@ -1,0 +1,143 @@
+package org.dunmore.weft.core.graph;
+
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one pack from a range of a room's log, leaving out the events that the receiver holds. */
+public final class PackBuilder {
+    /** The limit on consecutive rows to skip, which bounds the time of one call. */
+    private static final int MAX_SKIPPED_ROWS = 2048;
+
+    private static final int TARGET_WEIGHT = Pack.MAX_WEIGHT * 3 / 4;
+
+    /**
+     * @param pack null if the range up to {@code endPosition} holds nothing to send
+     * @param events the stored form of the pack's entries
+     */
+    public record Result(@Nullable Pack pack, List<StoredEvent> events, int endPosition) {}
+
+    private final Room room;
+    private final List<StoredEvent> events = new ArrayList<>();
+    private final List<EventBody> bodies = new ArrayList<>();
+    private final List<int[]> parentPositions = new ArrayList<>();
+
+    private PackBuilder(Room room) {
+        this.room = room;
+    }
+
+    /**
+     * Builds a pack of about {@code targetCount} events from {@code startPosition}. It ends at a cut point, at {@code
+     * limitPosition} at the latest, which must follow one.
+     */
+    public static Result buildPack(
+            Room room, int startPosition, int limitPosition, int targetCount, Predicate<StoredEvent> excluded) {
+        PackBuilder builder = new PackBuilder(room);
+        int endPosition = builder.selectEvents(startPosition, limitPosition, targetCount, excluded);
+        return new Result(builder.events.isEmpty() ? null : builder.createPack(), builder.events, endPosition);
+    }
+
+    private int selectEvents(int startPosition, int limitPosition, int targetCount, Predicate<StoredEvent> excluded) {
+        int endPosition = startPosition;
+        int selectedCount = 0;
+        int skippedCount = 0;
+        int weight = 0;
+        for (int position = startPosition; position < limitPosition; position++) {
+            StoredEvent event = room.getEvent(position);
+            if (excluded.test(event)) {
+                skippedCount++;
+            } else {
+                events.add(event);
+                bodies.add(event.getBody());
+                parentPositions.add(event.getParentPositions());
+                weight += Pack.Entry.computeWeight(
+                        event.getSequence(), parentPositions.getLast().length, bodies.getLast());
+                skippedCount = 0;
+                if (events.size() > Pack.MAX_EVENTS || weight > Pack.MAX_WEIGHT) {
+                    // The rows between two cut points arrived in one pack, so an earlier cut point exists.
+                    break;
+                }
+            }
+            if (event.isCutPoint()) {
+                endPosition = position + 1;
+                selectedCount = events.size();
+                boolean full =
+                        selectedCount >= targetCount || weight >= TARGET_WEIGHT || skippedCount >= MAX_SKIPPED_ROWS;
+                // A merge event cites the fork tips before it, for which the receiver would otherwise charge this
+                // server.
+                if (full
+                        && (endPosition == limitPosition
+                                || !room.getEvent(endPosition).isMerge())) {
+                    break;
+                }
+            }
+        }
+        events.subList(selectedCount, events.size()).clear();
+        return endPosition;
+    }
+
+    private Pack createPack() {
+        int firstPosition = events.getFirst().getPosition();
+        int[] entryIndexes = new int[events.getLast().getPosition() - firstPosition + 1];
+        Arrays.fill(entryIndexes, -1);
+        for (int index = 0; index < events.size(); index++) {
+            entryIndexes[events.get(index).getPosition() - firstPosition] = index;
+        }
+        IntUnaryOperator entryIndexOf =
+                position -> position < firstPosition ? -1 : entryIndexes[position - firstPosition];
+
+        IntRBTreeSet externalSet = new IntRBTreeSet();
+        BitSet extended = new BitSet(events.size());
+        for (int index = 0; index < events.size(); index++) {
+            int[] cited = parentPositions.get(index);
+            for (int i = 0; i < cited.length; i++) {
+                int entryIndex = entryIndexOf.applyAsInt(cited[i]);
+                if (entryIndex < 0) {
+                    externalSet.add(cited[i]);
+                } else if (i == 0 && events.get(index).getSequence() > 1) {
+                    extended.set(entryIndex);
+                }
+            }
+        }
+        int[] externalPositions = externalSet.toIntArray();
+
+        List<Pack.Entry> entries = new ArrayList<>(events.size());
+        Map<ServerKey, byte[]> certificates = new LinkedHashMap<>();
+        for (int index = 0; index < events.size(); index++) {
+            StoredEvent event = events.get(index);
+            int[] references = parentPositions.get(index);
+            for (int i = 0; i < references.length; i++) {
+                int entryIndex = entryIndexOf.applyAsInt(references[i]);
+                references[i] = entryIndex >= 0
+                        ? externalPositions.length + entryIndex
+                        : Arrays.binarySearch(externalPositions, references[i]);
+            }
+            ServerCertificate certificate = room.getOrigin(event).getCertificate();
+            if (event.getSequence() == 1) {
+                certificates.put(certificate.key(), certificate.encoded());
+            }
+            entries.add(new Pack.Entry(
+                    certificate.key(),
+                    event.getSequence(),
+                    references,
+                    event.getTimestamp(),
+                    bodies.get(index),
+                    extended.get(index) ? null : event.getSignature()));
+        }
+        List<EventId> externalIds = Arrays.stream(externalPositions)
+                .mapToObj(position -> room.getEvent(position).getId())
+                .toList();
+        return new Pack(externalIds, entries, List.copyOf(certificates.values()));
+    }
+}

@@ -1,0 +1,424 @@
+package org.dunmore.weft.core.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateGraph;
+
+/**
+ * Verifies one pack and appends its new events to a room, whole or not at all. Call {@link #resolveReferences} until it
+ * is done; then, with no other append in between, {@link #verify} and {@link #commit}. These throw {@link
+ * MalformedDataException} if the pack breaks a structural rule.
+ */
+public final class PackImport {
+    /** The result of {@link #resolveReferences}. */
+    public enum Resolution {
+        COMPLETE,
+        INCOMPLETE,
+        MISSING_PARENTS
+    }
+
+    // Costs in units of about a microsecond, for fair queueing.
+    private static final int EVENT_COST = 3;
+    private static final int SIGNATURE_COST = 45;
+    private static final int STORED_LOOKUP_COST = 100;
+
+    private static final int MAX_STORED_LOOKUPS_PER_CALL = 256;
+
+    private static final int NEW = -1;
+    private static final int STORED_AT_UNKNOWN_POSITION = -2;
+
+    private final RoomRegistry registry;
+    private final Room room;
+    private final Pack pack;
+    private final TrustRoot trustRoot;
+    private final int externalCount;
+
+    // Indexed by reference.
+    private final EventId[] ids;
+    private final int[] positions;
+    private final Origin[] likelyOrigins;
+
+    private final Event[] events;
+    private final Map<ServerKey, ServerCertificate> certificates = new HashMap<>();
+    private final IntArrayList duplicatePositions = new IntArrayList();
+    private int resolvedCount;
+    private int newCount;
+    private int forkTipCount;
+    private long cost;
+
+    public PackImport(RoomRegistry registry, Room room, Pack pack, TrustRoot trustRoot) {
+        this.registry = registry;
+        this.room = room;
+        this.pack = pack;
+        this.trustRoot = trustRoot;
+        externalCount = pack.externalIds().size();
+        events = new Event[pack.entries().size()];
+        ids = pack.externalIds().toArray(new EventId[externalCount + events.length]);
+        positions = new int[ids.length];
+        likelyOrigins = new Origin[externalCount];
+        for (Pack.Entry entry : pack.entries()) {
+            if (entry.sequence() > 1 && entry.references()[0] < externalCount) {
+                likelyOrigins[entry.references()[0]] = room.getChains().findOrigin(entry.origin());
+            }
+        }
+        cost = (long) EVENT_COST * events.length;
+    }
+
+    /** A merge event needs no authorization, so only a server with a joined user may start a chain with one. */
+    static boolean mayStartChainWithMerge(RoomState state, String serverName) {
+        boolean[] joined = {false};
+        state.forEach(event -> joined[0] |= event.type().equals(EventTypes.MEMBER)
+                && event.membership() == Membership.JOIN
+                && Identifiers.getServerName(event.stateKey()).equals(serverName));
+        return joined[0];
+    }
+
+    /** Looks up a bounded number of the events outside the pack that it cites. */
+    public Resolution resolveReferences() {
+        for (int lookupCount = 0; resolvedCount < externalCount; resolvedCount++) {
+            int position = room.findRecentPosition(ids[resolvedCount]);
+            if (position < 0) {
+                if (lookupCount++ == MAX_STORED_LOOKUPS_PER_CALL) {
+                    return Resolution.INCOMPLETE;
+                }
+                cost += STORED_LOOKUP_COST;
+                position = room.findPosition(ids[resolvedCount], likelyOrigins[resolvedCount]);
+                if (position < 0) {
+                    return Resolution.MISSING_PARENTS;
+                }
+            }
+            positions[resolvedCount] = position;
+        }
+        return Resolution.COMPLETE;
+    }
+
+    /** Returns the cited event that {@link #resolveReferences} did not find. */
+    public EventId getMissingId() {
+        return ids[resolvedCount];
+    }
+
+    /** Recomputes every ID, finds the new events, and checks their chains, senders and signatures. */
+    public void verify() {
+        for (int index = 0; index < events.length; index++) {
+            hashEntry(index);
+        }
+        findDuplicates();
+        if (newCount > 0) {
+            checkTipCount();
+            checkOrigins();
+            checkSignatures();
+        }
+    }
+
+    /** Returns how many new branches the pack starts in chains of {@code serverName} that already have one. */
+    public int countForks(String serverName) {
+        BitSet extendedReferences = new BitSet();
+        IntSet extendedPositions = new IntOpenHashSet();
+        Set<ServerKey> startedOrigins = new HashSet<>();
+        int forkCount = 0;
+        for (int index = 0; index < events.length; index++) {
+            Pack.Entry entry = pack.entries().get(index);
+            if (!isNew(externalCount + index)
+                    || !getCertificate(entry.origin()).name().equals(serverName)) {
+                continue;
+            }
+            boolean fork;
+            if (entry.sequence() == 1) {
+                fork = !startedOrigins.add(entry.origin()) || room.getChains().findOrigin(entry.origin()) != null;
+            } else if (isNew(entry.references()[0])) {
+                fork = extendedReferences.get(entry.references()[0]);
+                extendedReferences.set(entry.references()[0]);
+            } else {
+                StoredEvent previous = room.getEvent(getPosition(entry.references()[0]));
+                fork = !extendedPositions.add(previous.getPosition())
+                        || room.getChains().getBranch(previous.getBranchIndex()).headPosition != previous.getPosition();
+            }
+            forkCount += fork ? 1 : 0;
+        }
+        return forkCount;
+    }
+
+    /** Authorizes the new events and appends them. */
+    public void commit() {
+        if (newCount == 0) {
+            return;
+        }
+        long startWorkCount = room.getWorkCount();
+        int startPosition = room.getLength();
+        Set<Branch> formerLatestBranches = new HashSet<>();
+        for (ServerKey key : certificates.keySet()) {
+            Origin origin = room.getChains().findOrigin(key);
+            if (origin != null) {
+                formerLatestBranches.add(origin.getLatestBranch());
+            }
+        }
+        List<NewRow> rows;
+        try {
+            rows = authorizeEvents();
+        } catch (MalformedDataException e) {
+            room.getStateGraph().rollback();
+            throw e;
+        } finally {
+            cost += room.getWorkCount() - startWorkCount;
+        }
+        room.appendRows(rows);
+        for (Branch tip : room.getChains().getTips()) {
+            if (tip.headPosition >= startPosition
+                    && tip.origin.branches.size() > 1
+                    && !formerLatestBranches.contains(tip)) {
+                forkTipCount++;
+            }
+        }
+    }
+
+    public int getNewCount() {
+        return newCount;
+    }
+
+    /** Returns the position of the last already stored event of each chain in the pack. */
+    public IntList getDuplicatePositions() {
+        return duplicatePositions;
+    }
+
+    /** Returns how many tips the commit left on a branch that their origin was not extending before. */
+    public int getForkTipCount() {
+        return forkTipCount;
+    }
+
+    /** Returns the work since the last call, in units of about a microsecond. */
+    public long takeCost() {
+        long takenCost = cost;
+        cost = 0;
+        return takenCost;
+    }
+
+    private void hashEntry(int index) {
+        Pack.Entry entry = pack.entries().get(index);
+        int[] references = entry.references();
+        int firstParent = entry.sequence() > 1 ? 1 : 0;
+        EventId[] parents = new EventId[references.length - firstParent];
+        for (int i = 0; i < parents.length; i++) {
+            parents[i] = ids[references[firstParent + i]];
+        }
+        Event event = registry.codec.createEvent(
+                references.length == 0 ? EventId.ZERO : room.getId().createEventId(),
+                entry.origin(),
+                entry.sequence(),
+                firstParent == 1 ? ids[references[0]] : EventId.ZERO,
+                parents,
+                entry.timestamp(),
+                entry.body());
+        if (event.isRoot() && !event.getRoomId().equals(room.getId())) {
+            throw new MalformedDataException("create event belongs to another room");
+        }
+        events[index] = event;
+        ids[externalCount + index] = event.id();
+        positions[externalCount + index] = NEW;
+    }
+
+    /** Goes backward, so that one look-up settles all earlier events of a chain. */
+    private void findDuplicates() {
+        Set<EventId> newIds = HashSet.newHashSet(events.length);
+        for (int index = events.length - 1; index >= 0; index--) {
+            Event event = events[index];
+            int reference = externalCount + index;
+            Origin origin = room.getChains().findOrigin(event.origin());
+            if (isNew(reference) && origin != null && event.sequence() <= origin.maxSequence) {
+                cost += STORED_LOOKUP_COST;
+                positions[reference] = room.findPosition(event.id(), origin);
+                if (!isNew(reference)) {
+                    duplicatePositions.add(positions[reference]);
+                }
+            }
+            if (isNew(reference)) {
+                if (!newIds.add(event.id())) {
+                    throw new MalformedDataException("pack holds event " + event.id() + " twice");
+                }
+            } else if (event.sequence() > 1 && isNew(pack.entries().get(index).references()[0])) {
+                positions[pack.entries().get(index).references()[0]] = STORED_AT_UNKNOWN_POSITION;
+            }
+        }
+        newCount = newIds.size();
+    }
+
+    private void checkTipCount() {
+        BitSet cited = new BitSet(ids.length);
+        for (Pack.Entry entry : pack.entries()) {
+            for (int reference : entry.references()) {
+                cited.set(reference);
+            }
+        }
+        Set<ServerKey> tipOrigins = new HashSet<>();
+        int extraTipCount = 0;
+        for (int tip = cited.nextClearBit(externalCount); tip < ids.length; tip = cited.nextClearBit(tip + 1)) {
+            extraTipCount += tipOrigins.add(events[tip - externalCount].origin()) ? 0 : 1;
+        }
+        if (extraTipCount > Pack.MAX_FORK_TIPS) {
+            throw new MalformedDataException("pack has " + extraTipCount + " fork tips, above " + Pack.MAX_FORK_TIPS);
+        }
+    }
+
+    private void checkOrigins() {
+        Map<String, ServerKey> checkedSenders = new HashMap<>();
+        for (int index = 0; index < events.length; index++) {
+            Event event = events[index];
+            if (!isNew(externalCount + index)) {
+                continue;
+            }
+            if (event.sequence() > 1) {
+                checkPrevious(event, pack.entries().get(index).references()[0]);
+            }
+            String sender = event.body().sender();
+            if (!event.origin().equals(checkedSenders.put(sender, event.origin()))) {
+                String serverName = getCertificate(event.origin()).name();
+                if (!event.body().isMerge() && !Identifiers.isUserOfServer(sender, serverName)) {
+                    throw new MalformedDataException("sender of " + event.id() + " is not a user of " + serverName);
+                }
+            }
+        }
+    }
+
+    private void checkPrevious(Event event, int reference) {
+        ServerKey previousOrigin;
+        int previousSequence;
+        if (reference >= externalCount) {
+            previousOrigin = events[reference - externalCount].origin();
+            previousSequence = events[reference - externalCount].sequence();
+        } else {
+            StoredEvent previous = room.getEvent(positions[reference]);
+            previousOrigin = room.getOrigin(previous).getCertificate().key();
+            previousSequence = previous.getSequence();
+        }
+        if (!previousOrigin.equals(event.origin()) || previousSequence != event.sequence() - 1) {
+            throw new MalformedDataException("previous of " + event.id() + " has another origin or a wrong sequence");
+        }
+    }
+
+    private void checkSignatures() {
+        BitSet covered = new BitSet(ids.length);
+        IntArrayList signedIndexes = new IntArrayList();
+        for (int index = events.length - 1; index >= 0; index--) {
+            Pack.Entry entry = pack.entries().get(index);
+            if (!isNew(externalCount + index)) {
+                continue;
+            }
+            if (entry.signature() != null) {
+                signedIndexes.add(index);
+            } else if (!covered.get(externalCount + index)) {
+                throw new MalformedDataException("no signature of its origin covers " + events[index].id());
+            }
+            if (entry.sequence() > 1) {
+                covered.set(entry.references()[0]);
+            }
+        }
+        for (int index : signedIndexes.toIntArray()) {
+            Event event = events[index];
+            cost += SIGNATURE_COST;
+            byte[] signature = requireNonNull(pack.entries().get(index).signature());
+            if (!Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), signature)) {
+                throw new MalformedDataException("invalid signature on " + event.id());
+            }
+        }
+    }
+
+    private List<NewRow> authorizeEvents() {
+        List<NewRow> rows = new ArrayList<>(newCount);
+        int[] frontiers = new int[Event.MAX_PARENTS + 1];
+        int startPosition = room.getLength();
+        for (int index = 0; index < events.length; index++) {
+            if (isNew(externalCount + index)) {
+                positions[externalCount + index] = startPosition + rows.size();
+                rows.add(authorizeEntry(index, rows, frontiers));
+            }
+        }
+        return rows;
+    }
+
+    private NewRow authorizeEntry(int index, List<NewRow> earlierRows, int[] frontiers) {
+        Pack.Entry entry = pack.entries().get(index);
+        int startPosition = room.getLength();
+        int[] parentPositions = new int[entry.references().length];
+        for (int i = 0; i < parentPositions.length; i++) {
+            int position = getPosition(entry.references()[i]);
+            parentPositions[i] = position;
+            frontiers[i] = position >= startPosition
+                    ? earlierRows.get(position - startPosition).frontierAfter()
+                    : room.getEvent(position).getFrontierAfter();
+        }
+        int frontier = parentPositions.length == 0
+                ? StateGraph.EMPTY_FRONTIER
+                : room.getStateGraph().mergeFrontiers(frontiers, parentPositions.length);
+        ServerCertificate certificate = getCertificate(entry.origin());
+        NewRow row = room.authorizeEvent(
+                events[index],
+                certificate,
+                entry.signature(),
+                parentPositions,
+                frontier,
+                positions[externalCount + index]);
+        if (entry.sequence() == 1
+                && (!row.accepted()
+                        || (entry.body().isMerge()
+                                && !mayStartChainWithMerge(room.getState(frontier), certificate.name())))) {
+            throw new MalformedDataException("chain of " + certificate.name() + " starts with an unauthorized event");
+        }
+        return row;
+    }
+
+    private boolean isNew(int reference) {
+        return positions[reference] == NEW;
+    }
+
+    private int getPosition(int reference) {
+        if (positions[reference] == STORED_AT_UNKNOWN_POSITION) {
+            cost += STORED_LOOKUP_COST;
+            positions[reference] = room.findPosition(ids[reference]);
+        }
+        return positions[reference];
+    }
+
+    private ServerCertificate getCertificate(ServerKey key) {
+        ServerCertificate certificate = certificates.get(key);
+        if (certificate == null) {
+            Origin origin = room.getChains().findOrigin(key);
+            if (origin != null) {
+                certificates.put(key, origin.getCertificate());
+            } else {
+                for (byte[] encoded : pack.certificates()) {
+                    cost += 2 * SIGNATURE_COST;
+                    ServerCertificate verified = trustRoot.verify(encoded);
+                    Origin known = room.getChains().findOrigin(verified.key());
+                    certificates.putIfAbsent(verified.key(), known != null ? known.getCertificate() : verified);
+                }
+            }
+            certificate = certificates.get(key);
+        }
+        if (certificate == null) {
+            throw new MalformedDataException("pack has no certificate for origin " + key);
+        }
+        return certificate;
+    }
+}

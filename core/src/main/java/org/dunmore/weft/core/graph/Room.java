@@ -1,0 +1,205 @@
+package org.dunmore.weft.core.graph;
+
+import java.util.Arrays;
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/** One room: a causally closed, append-only log in topological order, and the state that it defines. */
+public final class Room {
+    private final RoomRegistry registry;
+    private final KeyValueStore store;
+    private final RoomId id;
+    private final int number;
+    private final EventLog log;
+    private final Chains chains;
+    private final IdIndex idIndex;
+    private final StateGraph stateGraph;
+    private final RoomServers servers = new RoomServers(this);
+    private int currentFrontier = StateGraph.EMPTY_FRONTIER;
+
+    Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number, SizedCache<Segment> segmentCache) {
+        this.registry = registry;
+        this.store = store;
+        this.id = id;
+        this.number = number;
+        log = new EventLog(store, number, segmentCache);
+        chains = new Chains(store, number);
+        stateGraph = new StateGraph(store, number);
+        int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
+        idIndex = new IdIndex(store, number, log, checkpoint);
+        for (int position = checkpoint; position < log.getLength(); position++) {
+            StoredEvent event = log.getEvent(position);
+            chains.replayRow(event, log);
+            idIndex.add(event.getId(), position);
+        }
+        updateCurrentFrontier();
+    }
+
+    public RoomId getId() {
+        return id;
+    }
+
+    /** Returns the small integer that stands for this room in keys of this server's store. */
+    public int getNumber() {
+        return number;
+    }
+
+    /** Returns the number of stored events, merge and inert events included. */
+    public int getLength() {
+        return log.getLength();
+    }
+
+    public StoredEvent getEvent(int position) {
+        return log.getEvent(position);
+    }
+
+    /** Returns the position of the event {@code eventId}, or -1. */
+    public int findPosition(EventId eventId) {
+        int position = idIndex.findRecentPosition(eventId);
+        return position >= 0 ? position : idIndex.findStoredPosition(eventId);
+    }
+
+    /** Like {@link #findPosition(EventId)}, but immediate if the event is the latest of {@code likelyOrigin}. */
+    public int findPosition(EventId eventId, @Nullable Origin likelyOrigin) {
+        return likelyOrigin != null && likelyOrigin.getLatestBranch().headId.equals(eventId)
+                ? likelyOrigin.getLatestBranch().headPosition
+                : findPosition(eventId);
+    }
+
+    /** Like {@link #findPosition(EventId)}, but finds only events among the last 8,192 to 16,384, without I/O. */
+    public int findRecentPosition(EventId eventId) {
+        return idIndex.findRecentPosition(eventId);
+    }
+
+    public Chains getChains() {
+        return chains;
+    }
+
+    public Origin getOrigin(StoredEvent event) {
+        return chains.getBranch(event.getBranchIndex()).origin;
+    }
+
+    /** Returns the IDs of the events that no event cites, ascending. */
+    public List<EventId> getTipIds() {
+        return chains.getTips().stream().map(Branch::getHeadId).sorted().toList();
+    }
+
+    /** Returns the SHA-256 of the concatenated {@link #getTipIds()}, which commit to every stored event. */
+    public byte[] computeEventsDigest() {
+        ByteWriter tips = new ByteWriter();
+        getTipIds().forEach(tip -> tip.write(tips));
+        return Sha256.hash(tips.toByteArray());
+    }
+
+    /** Rebuilds the hashed form of a stored event, with the ID computed anew. */
+    public Event rebuildEvent(StoredEvent event) {
+        int firstParent = event.getSequence() > 1 ? 1 : 0;
+        EventId[] cited = Arrays.stream(event.getParentPositions())
+                .mapToObj(position -> getEvent(position).getId())
+                .toArray(EventId[]::new);
+        return registry.codec.createEvent(
+                event.getPosition() == 0 ? EventId.ZERO : id.createEventId(),
+                getOrigin(event).getCertificate().key(),
+                event.getSequence(),
+                firstParent == 1 ? cited[0] : EventId.ZERO,
+                Arrays.copyOfRange(cited, firstParent, cited.length),
+                event.getTimestamp(),
+                event.getBody());
+    }
+
+    /** Returns the state frontier of all stored events. Frontier IDs are stable across restarts. */
+    public int getCurrentFrontier() {
+        return currentFrontier;
+    }
+
+    public RoomState getState(int frontier) {
+        return stateGraph.getState(frontier);
+    }
+
+    /** Returns the resolved state of all stored events. Resolution happens on the first call after a change. */
+    public RoomState getCurrentState() {
+        return stateGraph.getState(currentFrontier);
+    }
+
+    public RoomServers getServers() {
+        return servers;
+    }
+
+    /** Returns the running count of state resolution work, in units of about a microsecond. */
+    public long getWorkCount() {
+        return stateGraph.getWorkCount();
+    }
+
+    StateGraph getStateGraph() {
+        return stateGraph;
+    }
+
+    /** Derives the verdict and frontiers of an event that will be stored at {@code position}. */
+    NewRow authorizeEvent(
+            Event event,
+            ServerCertificate certificate,
+            byte @Nullable [] signature,
+            int[] parentPositions,
+            int frontierBefore,
+            int position) {
+        boolean accepted = event.body().isMerge() || stateGraph.findViolation(frontierBefore, event) == null;
+        int frontierAfter = accepted && event.body().isState()
+                ? stateGraph.addStateEvent(frontierBefore, event, position)
+                : frontierBefore;
+        return new NewRow(event, certificate, signature, parentPositions, accepted, frontierBefore, frontierAfter);
+    }
+
+    /** Appends rows whose own signatures cover all of them. */
+    void appendRows(List<NewRow> rows) {
+        int startPosition = getLength();
+        if (startPosition == 0) {
+            store.put(Table.ROOMS.createKey(number), id.createEventId().toBytes());
+        }
+        int endPosition = startPosition + rows.size();
+        for (NewRow row : rows) {
+            appendRow(row, getLength() + 1 == endPosition);
+        }
+        updateCurrentFrontier();
+        registry.notifyAppended(this, startPosition, rows);
+    }
+
+    private void appendRow(NewRow row, boolean cutPoint) {
+        int position = getLength();
+        Event event = row.event();
+        Branch branch = chains.assignBranch(row, position, log);
+        log.append(row, branch, cutPoint);
+        chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
+        idIndex.add(event.id(), position);
+        if (getLength() % IdIndex.GENERATION_SIZE == 0) {
+            chains.storeCheckpoint();
+        }
+    }
+
+    int mergeFrontiersAfter(int[] positions) {
+        int[] frontiers = new int[positions.length];
+        Arrays.setAll(frontiers, i -> getEvent(positions[i]).getFrontierAfter());
+        return positions.length == 0
+                ? StateGraph.EMPTY_FRONTIER
+                : stateGraph.mergeFrontiers(frontiers, frontiers.length);
+    }
+
+    private void updateCurrentFrontier() {
+        int[] tipPositions = new int[chains.getTips().size()];
+        int count = 0;
+        for (Branch tip : chains.getTips()) {
+            tipPositions[count++] = tip.headPosition;
+        }
+        currentFrontier = mergeFrontiersAfter(tipPositions);
+        stateGraph.commit();
+    }
+}

@@ -1,0 +1,258 @@
+package org.dunmore.weft.core.graph;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/** All rooms of one server, and the authoring of that server's own events. */
+public final class RoomRegistry {
+    private static final int SEGMENT_CACHE_BYTES = 12 << 20;
+
+    final EventCodec codec = new EventCodec();
+
+    private final KeyValueStore store;
+    private final ServerIdentity identity;
+    private final LongSupplier wallClock;
+    private final SizedCache<Segment> segmentCache = new SizedCache<>(SEGMENT_CACHE_BYTES, Segment::getRetainedBytes);
+    private final Map<RoomId, Room> roomsById = new LinkedHashMap<>();
+    private final Int2ObjectMap<Room> roomsByNumber = new Int2ObjectOpenHashMap<>();
+    private final List<Consumer<Room>> appendListeners = new ArrayList<>();
+    private final Map<String, BiConsumer<Room, StoredEvent>> typeListeners = new HashMap<>();
+    private int nextRoomNumber;
+
+    /** Loads the rooms in {@code store}. {@code wallClock} gives the timestamps of this server's events. */
+    public RoomRegistry(KeyValueStore store, ServerIdentity identity, LongSupplier wallClock) {
+        this.store = store;
+        this.identity = identity;
+        this.wallClock = wallClock;
+        Map<Integer, RoomId> storedRooms = new TreeMap<>();
+        store.scanPrefix(Table.ROOMS.createKey(), (key, value) -> {
+            storedRooms.put(new ByteReader(key, 1, key.length).readInt(), RoomId.read(new ByteReader(value)));
+            return true;
+        });
+        storedRooms.forEach((number, roomId) -> addRoom(roomId, number));
+    }
+
+    public String getServerName() {
+        return identity.certificate().name();
+    }
+
+    /** Returns the room, or null if this server holds none of its events. */
+    public @Nullable Room findRoom(RoomId roomId) {
+        return dropIfEmpty(roomsById.get(roomId));
+    }
+
+    public @Nullable Room findRoom(int roomNumber) {
+        return dropIfEmpty(roomsByNumber.get(roomNumber));
+    }
+
+    public List<Room> getRooms() {
+        return roomsById.values().stream().filter(room -> room.getLength() > 0).toList();
+    }
+
+    /** Returns the room, which is empty if this server holds none of its events yet. */
+    public Room openRoom(RoomId roomId) {
+        Room room = roomsById.get(roomId);
+        return room != null ? room : addRoom(roomId, nextRoomNumber);
+    }
+
+    /** Releases a room from {@link #openRoom} if it received no event. */
+    public void closeIfEmpty(Room room) {
+        if (room.getLength() == 0) {
+            roomsById.remove(room.getId());
+            roomsByNumber.remove(room.getNumber());
+        }
+    }
+
+    /** Registers a callback for after events were appended to a room. It must not append events itself. */
+    public void addAppendListener(Consumer<Room> listener) {
+        appendListeners.add(listener);
+    }
+
+    /** Registers a callback for each new accepted event of {@code type}, which runs before the append listeners. */
+    public void addTypeListener(String type, BiConsumer<Room, StoredEvent> listener) {
+        typeListeners.merge(type, listener, BiConsumer::andThen);
+    }
+
+    /**
+     * Creates a room that holds only its create event.
+     *
+     * @throws UnauthorizedException if {@code content} is not valid for a create event
+     */
+    public Room createRoom(String creator, byte[] content) {
+        EventBody body = new EventBody(creator, EventTypes.CREATE, "", content);
+        requireLocalSender(body);
+        // Equal content in the same millisecond would give the ID of an existing room.
+        for (long timestamp = wallClock.getAsLong(); ; timestamp++) {
+            Event event = codec.createEvent(
+                    EventId.ZERO, identity.certificate().key(), 1, EventId.ZERO, new EventId[0], timestamp, body);
+            if (!roomsById.containsKey(event.getRoomId())) {
+                Room room = openRoom(event.getRoomId());
+                try {
+                    requireAuthorized(room, event, StateGraph.EMPTY_FRONTIER);
+                    appendOwnEvent(room, event, new int[0], StateGraph.EMPTY_FRONTIER);
+                } finally {
+                    closeIfEmpty(room);
+                }
+                return room;
+            }
+        }
+    }
+
+    /**
+     * Signs and appends an event of a local user that depends on every stored event. Callers first wait for federation's
+     * {@code prepareSend}.
+     *
+     * @throws UnauthorizedException if the current state does not allow the event
+     * @throws MalformedDataException if a field exceeds its size limit
+     */
+    public StoredEvent authorEvent(Room room, EventBody body) {
+        requireLocalSender(body);
+        int[] parentPositions = selectParents(room);
+        Event event = createOwnEvent(room, parentPositions, body);
+        requireAuthorized(room, event, room.getCurrentFrontier());
+        int frontier = room.getCurrentFrontier();
+        if (hasTooManyTips(room)) {
+            while (hasTooManyTips(room) && canMerge(room)) {
+                authorMerge(room);
+            }
+            parentPositions = selectParents(room);
+            event = createOwnEvent(room, parentPositions, body);
+            frontier = room.mergeFrontiersAfter(parentPositions);
+            requireAuthorized(room, event, frontier);
+        }
+        return appendOwnEvent(room, event, parentPositions, frontier);
+    }
+
+    /** Appends merge events until the room has one tip. Does nothing if this server may not start a chain. */
+    public void mergeTips(Room room) {
+        if (canMerge(room)) {
+            do {
+                authorMerge(room);
+            } while (room.getChains().getTips().size() > 1);
+        }
+    }
+
+    public @Nullable Origin findOwnOrigin(Room room) {
+        return room.getChains().findOrigin(identity.certificate().key());
+    }
+
+    void notifyAppended(Room room, int startPosition, List<NewRow> rows) {
+        int position = startPosition;
+        for (NewRow row : rows) {
+            BiConsumer<Room, StoredEvent> listener =
+                    typeListeners.get(row.event().body().type());
+            if (listener != null && row.accepted()) {
+                listener.accept(room, room.getEvent(position));
+            }
+            position++;
+        }
+        appendListeners.forEach(listener -> listener.accept(room));
+    }
+
+    private boolean canMerge(Room room) {
+        return findOwnOrigin(room) != null
+                || PackImport.mayStartChainWithMerge(
+                        room.getState(room.mergeFrontiersAfter(selectParents(room))), getServerName());
+    }
+
+    private void authorMerge(Room room) {
+        int[] parentPositions = selectParents(room);
+        Event event = createOwnEvent(room, parentPositions, EventBody.MERGE);
+        appendOwnEvent(room, event, parentPositions, room.mergeFrontiersAfter(parentPositions));
+    }
+
+    private boolean hasTooManyTips(Room room) {
+        Origin origin = findOwnOrigin(room);
+        int ownTipCount = origin != null && origin.getLatestBranch().isTip() ? 1 : 0;
+        return room.getChains().getTips().size() - ownTipCount > Event.MAX_PARENTS;
+    }
+
+    /** Returns the positions of this origin's latest event, if any, and of the newest 64 other tips. */
+    private int[] selectParents(Room room) {
+        Origin origin = findOwnOrigin(room);
+        IntArrayList positions = new IntArrayList();
+        for (Branch tip : room.getChains().getTips()) {
+            if (origin == null || tip != origin.latestBranch) {
+                positions.add(tip.headPosition);
+            }
+        }
+        positions.removeElements(0, Math.max(0, positions.size() - Event.MAX_PARENTS));
+        if (origin != null) {
+            positions.add(0, origin.getLatestBranch().headPosition);
+        }
+        return positions.toIntArray();
+    }
+
+    private Event createOwnEvent(Room room, int[] parentPositions, EventBody body) {
+        Origin origin = findOwnOrigin(room);
+        int firstParent = origin == null ? 0 : 1;
+        EventId[] parents = new EventId[parentPositions.length - firstParent];
+        Arrays.setAll(
+                parents, i -> room.getEvent(parentPositions[firstParent + i]).getId());
+        return codec.createEvent(
+                room.getId().createEventId(),
+                identity.certificate().key(),
+                origin == null ? 1 : origin.getLatestBranch().headSequence + 1,
+                origin == null ? EventId.ZERO : origin.getLatestBranch().headId,
+                parents,
+                wallClock.getAsLong(),
+                body);
+    }
+
+    private StoredEvent appendOwnEvent(Room room, Event event, int[] parentPositions, int frontier) {
+        int position = room.getLength();
+        byte[] signature = identity.signingKey().sign(EventCodec.getSignedBytes(event.id()));
+        room.appendRows(List.of(
+                room.authorizeEvent(event, identity.certificate(), signature, parentPositions, frontier, position)));
+        return room.getEvent(position);
+    }
+
+    private void requireLocalSender(EventBody body) {
+        if (!Identifiers.isUserOfServer(body.sender(), getServerName())) {
+            throw new UnauthorizedException("sender is not a user of " + getServerName());
+        }
+    }
+
+    private static void requireAuthorized(Room room, Event event, int frontier) {
+        String violation = room.getStateGraph().findViolation(frontier, event);
+        if (violation != null) {
+            throw new UnauthorizedException(violation);
+        }
+    }
+
+    private Room addRoom(RoomId roomId, int number) {
+        Room room = new Room(this, store, roomId, number, segmentCache);
+        roomsById.put(roomId, room);
+        roomsByNumber.put(number, room);
+        nextRoomNumber = number + 1;
+        return room;
+    }
+
+    private static @Nullable Room dropIfEmpty(@Nullable Room room) {
+        return room == null || room.getLength() == 0 ? null : room;
+    }
+}

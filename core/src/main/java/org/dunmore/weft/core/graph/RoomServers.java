@@ -1,0 +1,105 @@
+package org.dunmore.weft.core.graph;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
+
+/** Which servers have users in a room, by its current state. Updated by difference on each call. */
+public final class RoomServers {
+    private final Room room;
+    private final Map<String, Integer> joinedCounts = new TreeMap<>();
+    private final Map<String, StateEvent> invitesByUser = new TreeMap<>();
+    private RoomState countedState = RoomState.EMPTY;
+    private int countedFrontier = StateGraph.EMPTY_FRONTIER;
+    private int version;
+
+    RoomServers(Room room) {
+        this.room = room;
+    }
+
+    /** Returns a number that changes whenever {@link #getJoinedServers()} or {@link #getInvites()} does. */
+    public int getVersion() {
+        updateCounts();
+        return version;
+    }
+
+    /** Returns the names of the servers with a joined user, ascending. */
+    public Set<String> getJoinedServers() {
+        updateCounts();
+        return Collections.unmodifiableSet(joinedCounts.keySet());
+    }
+
+    public boolean isJoined(String serverName) {
+        updateCounts();
+        return joinedCounts.containsKey(serverName);
+    }
+
+    /** Returns the member events of the users who are invited. */
+    public Collection<StateEvent> getInvites() {
+        updateCounts();
+        return Collections.unmodifiableCollection(invitesByUser.values());
+    }
+
+    /** Returns the position of the latest event that ended a join of a user of {@code serverName}, or -1. */
+    public int findRemovalPosition(String serverName) {
+        int[] removalPosition = {-1};
+        room.getCurrentState().forEach(event -> {
+            if (event.type().equals(EventTypes.MEMBER)
+                    && Identifiers.getServerName(event.stateKey()).equals(serverName)) {
+                removalPosition[0] = Math.max(removalPosition[0], findEndOfJoin(event));
+            }
+        });
+        return removalPosition[0];
+    }
+
+    private int findEndOfJoin(StateEvent memberEvent) {
+        StateEvent event = memberEvent;
+        while (true) {
+            StateEvent replaced = room.getState(room.getEvent(event.position()).getFrontierBefore())
+                    .get(EventTypes.MEMBER, event.stateKey());
+            if (replaced == null) {
+                return -1;
+            }
+            if (replaced.membership() == Membership.JOIN) {
+                return event.position();
+            }
+            event = replaced;
+        }
+    }
+
+    private void updateCounts() {
+        if (countedFrontier == room.getCurrentFrontier()) {
+            return;
+        }
+        RoomState state = room.getCurrentState();
+        state.forEachDifference(countedState, (oldEvent, newEvent) -> {
+            countMember(oldEvent, -1);
+            countMember(newEvent, 1);
+        });
+        countedState = state;
+        countedFrontier = room.getCurrentFrontier();
+    }
+
+    private void countMember(@Nullable StateEvent event, int delta) {
+        if (event == null || !event.type().equals(EventTypes.MEMBER)) {
+            return;
+        }
+        if (event.membership() == Membership.JOIN) {
+            int serverCount = joinedCounts.size();
+            joinedCounts.merge(Identifiers.getServerName(event.stateKey()), delta, (a, b) -> a + b == 0 ? null : a + b);
+            version += serverCount == joinedCounts.size() ? 0 : 1;
+        } else if (event.membership() == Membership.INVITE) {
+            invitesByUser.compute(event.stateKey(), (_, _) -> delta > 0 ? event : null);
+            version++;
+        }
+    }
+}

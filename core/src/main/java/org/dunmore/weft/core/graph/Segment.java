@@ -1,0 +1,37 @@
+package org.dunmore.weft.core.graph;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+
+/** Up to {@link #ROW_COUNT} consecutive rows, each after its varint length, as they are stored. */
+final class Segment {
+    static final int ROW_COUNT = 256;
+
+    final ByteWriter data;
+    final int[] rowOffsets = new int[ROW_COUNT];
+    int rowCount;
+
+    Segment(int initialCapacity) {
+        data = new ByteWriter(initialCapacity);
+    }
+
+    void appendRow(ByteWriter row) {
+        data.writeVarint(row.size());
+        rowOffsets[rowCount++] = data.size();
+        data.writeBytes(row.getBuffer(), 0, row.size());
+    }
+
+    /** Appends rows that already carry their lengths. */
+    void appendRows(byte[] rows) {
+        int start = data.size();
+        data.writeBytes(rows);
+        ByteReader reader = new ByteReader(data.getBuffer(), start, data.size());
+        while (reader.getRemaining() > 0) {
+            rowOffsets[rowCount++] = reader.skip(reader.readVarint());
+        }
+    }
+
+    int getRetainedBytes() {
+        return data.getBuffer().length + ROW_COUNT * Integer.BYTES;
+    }
+}

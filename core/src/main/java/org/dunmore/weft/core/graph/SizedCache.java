@@ -1,0 +1,34 @@
+package org.dunmore.weft.core.graph;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A least-recently-used cache with a limit on the total size of its values. Deterministic and not thread-safe. */
+public final class SizedCache<V> {
+    private final Long2ObjectLinkedOpenHashMap<V> values = new Long2ObjectLinkedOpenHashMap<>();
+    private final ToIntFunction<V> sizeFunction;
+    private final long maxBytes;
+    private long totalBytes;
+
+    public SizedCache(long maxBytes, ToIntFunction<V> sizeFunction) {
+        this.maxBytes = maxBytes;
+        this.sizeFunction = sizeFunction;
+    }
+
+    public @Nullable V get(int roomNumber, int position) {
+        return values.getAndMoveToLast(toKey(roomNumber, position));
+    }
+
+    public void put(int roomNumber, int position, V value) {
+        V replaced = values.putAndMoveToLast(toKey(roomNumber, position), value);
+        totalBytes += sizeFunction.applyAsInt(value) - (replaced == null ? 0 : sizeFunction.applyAsInt(replaced));
+        while (totalBytes > maxBytes) {
+            totalBytes -= sizeFunction.applyAsInt(values.removeFirst());
+        }
+    }
+
+    private static long toKey(int roomNumber, int position) {
+        return (long) roomNumber << 32 | position;
+    }
+}

@@ -1,0 +1,129 @@
+package org.dunmore.weft.core.graph;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
+
+/** A view of one row of a room's log, decoded on demand. It retains a whole segment, so do not keep it for long. */
+public final class StoredEvent {
+    static final int ACCEPTED = 1;
+    static final int CUT_POINT = 2;
+    static final int STATE = 4;
+    static final int MERGE = 8;
+    static final int SIGNED = 16;
+    static final int LARGE_CONTENT = 32;
+
+    // Offsets of the fixed-size fields. RowWriter defines the whole layout.
+    static final int ID_OFFSET = 1;
+    static final int BRANCH_OFFSET = ID_OFFSET + EventId.BYTES;
+    static final int SEQUENCE_OFFSET = BRANCH_OFFSET + 4;
+    static final int FRONTIER_AFTER_OFFSET = SEQUENCE_OFFSET + 4;
+    static final int FRONTIER_BEFORE_OFFSET = FRONTIER_AFTER_OFFSET + 4;
+    static final int TIMESTAMP_OFFSET = FRONTIER_BEFORE_OFFSET + 4;
+    static final int LINKS_OFFSET = TIMESTAMP_OFFSET + 8;
+
+    private final EventLog log;
+    private final byte[] data;
+    private final int offset;
+    private final int position;
+
+    StoredEvent(EventLog log, byte[] data, int offset, int position) {
+        this.log = log;
+        this.data = data;
+        this.offset = offset;
+        this.position = position;
+    }
+
+    /** Returns the index in this server's log of the room. Every parent has a lower position. */
+    public int getPosition() {
+        return position;
+    }
+
+    public EventId getId() {
+        return EventId.read(createReader(ID_OFFSET));
+    }
+
+    /** Returns whether the event passed authorization. A merge event is accepted; an inert event is not. */
+    public boolean isAccepted() {
+        return hasFlag(ACCEPTED);
+    }
+
+    public boolean isMerge() {
+        return hasFlag(MERGE);
+    }
+
+    public boolean isState() {
+        return hasFlag(STATE);
+    }
+
+    /** Returns whether signatures up to this position cover every event up to this position. */
+    public boolean isCutPoint() {
+        return hasFlag(CUT_POINT);
+    }
+
+    public int getBranchIndex() {
+        return createReader(BRANCH_OFFSET).readInt();
+    }
+
+    public int getSequence() {
+        return createReader(SEQUENCE_OFFSET).readInt();
+    }
+
+    public int getFrontierBefore() {
+        return createReader(FRONTIER_BEFORE_OFFSET).readInt();
+    }
+
+    public int getFrontierAfter() {
+        return createReader(FRONTIER_AFTER_OFFSET).readInt();
+    }
+
+    public long getTimestamp() {
+        return createReader(TIMESTAMP_OFFSET).readLong();
+    }
+
+    int getOriginIndex() {
+        return createReader(LINKS_OFFSET).readSection().readVarint();
+    }
+
+    /** Returns the positions of all cited events. If the sequence is above 1, the first is {@code previous}. */
+    public int[] getParentPositions() {
+        ByteReader links = createReader(LINKS_OFFSET).readSection();
+        links.readVarint();
+        int[] positions = new int[links.readVarint()];
+        for (int i = 0; i < positions.length; i++) {
+            positions[i] = position - links.readVarint();
+        }
+        return positions;
+    }
+
+    /** Returns the origin's signature on this event; null if only a later event of its chain carries one. */
+    public byte @Nullable [] getSignature() {
+        return hasFlag(SIGNED) ? skipLinks().readBytes(Ed25519.SIGNATURE_BYTES) : null;
+    }
+
+    public EventBody getBody() {
+        ByteReader reader = skipLinks();
+        reader.skip(hasFlag(SIGNED) ? Ed25519.SIGNATURE_BYTES : 0);
+        String sender = reader.readTrustedString();
+        String type = reader.readTrustedString();
+        String stateKey = isState() ? reader.readTrustedString() : null;
+        byte[] content = hasFlag(LARGE_CONTENT) ? log.getLargeContent(position) : reader.readBytes(reader.readVarint());
+        return new EventBody(sender, type, stateKey, content);
+    }
+
+    private ByteReader skipLinks() {
+        ByteReader reader = createReader(LINKS_OFFSET);
+        reader.skip(reader.readVarint());
+        return reader;
+    }
+
+    private boolean hasFlag(int flag) {
+        return (data[offset] & flag) != 0;
+    }
+
+    private ByteReader createReader(int fieldOffset) {
+        return new ByteReader(data, offset + fieldOffset, data.length);
+    }
+}
