@@ -1,0 +1,199 @@
+package org.dunmore.weft.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.config.ConfigException;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB database in a data directory. Thread-safe until closed. Failures are {@link StorageException}s. */
+public final class Database implements AutoCloseable {
+    static final int FORMAT_VERSION = 1;
+
+    // Native memory is at most MEMTABLE_BYTES x MAX_MEMTABLE_COUNT + BLOCK_CACHE_BYTES, plus indexes and filters.
+    private static final int MEMTABLE_BYTES = 4 << 20;
+    private static final int MAX_MEMTABLE_COUNT = 3;
+    private static final int BLOCK_CACHE_BYTES = 4 << 20;
+
+    /** Larger values go to blob files, which compaction does not rewrite. */
+    private static final int MIN_BLOB_BYTES = 4096;
+
+    private static final int MAX_OPEN_FILES = 512;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final Path directory;
+    private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES, 0);
+    private final BloomFilter filter = new BloomFilter(10);
+    private final Options options = createOptions();
+    private final RocksDB rocks;
+
+    /** Opens the database, or creates it. Fails if another process has it open. */
+    public Database(Path directory) {
+        this.directory = directory;
+        try {
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            rocks = RocksDB.open(options, directory.toString());
+        } catch (IOException | RocksDBException e) {
+            closeOptions();
+            if (String.valueOf(e.getMessage()).contains("LOCK:")) {
+                throw new ConfigException("data_directory " + directory + " is in use by a running server", e);
+            }
+            throw new StorageException("cannot open data_directory " + directory, e);
+        }
+        try {
+            checkFormatVersion();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Returns whether {@code directory} holds a database. */
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve("CURRENT"));
+    }
+
+    /** Returns the bytes that this process may still write to the file system of the data directory. */
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    /** Creates a consistent copy in the new directory {@code target}, by hard links on the same file system. */
+    public void createCheckpoint(Path target) {
+        try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+            checkpoint.createCheckpoint(target.toString());
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot copy " + directory + " to " + target, e);
+        }
+    }
+
+    byte @Nullable [] get(byte[] key) {
+        try {
+            return rocks.get(key);
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot read " + directory, e);
+        }
+    }
+
+    void scan(byte[] startKey, byte[] endKey, boolean ascending, KeyValueStore.Visitor visitor) {
+        try (Slice lowerBound = new Slice(startKey);
+                Slice upperBound = new Slice(endKey);
+                ReadOptions range =
+                        new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+                RocksIterator iterator = rocks.newIterator(range)) {
+            if (ascending) {
+                iterator.seekToFirst();
+            } else {
+                iterator.seekToLast();
+            }
+            while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+                if (ascending) {
+                    iterator.next();
+                } else {
+                    iterator.prev();
+                }
+            }
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot read " + directory, e);
+        }
+    }
+
+    /** Applies {@code writes} atomically. With {@code sync}, returns when they and all earlier writes are durable. */
+    void writeBatch(List<Write> writes, boolean sync) {
+        try (WriteBatch batch = new WriteBatch();
+                WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
+            for (Write write : writes) {
+                byte[] value = write.value();
+                if (value == null) {
+                    batch.delete(write.key());
+                } else {
+                    batch.put(write.key(), value);
+                }
+            }
+            // A synchronous write, even an empty one, syncs every log file that holds unsynced data.
+            rocks.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot write to " + directory, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        rocks.close();
+        closeOptions();
+    }
+
+    private void checkFormatVersion() {
+        byte[] key = Table.FORMAT_VERSION.createKey();
+        byte[] stored = get(key);
+        if (stored == null) {
+            writeBatch(
+                    List.of(new Write(
+                            key, new ByteWriter().writeInt(FORMAT_VERSION).toByteArray())),
+                    true);
+        } else if (new ByteReader(stored).readInt() != FORMAT_VERSION) {
+            throw new ConfigException("data_directory " + directory + " has format version "
+                    + new ByteReader(stored).readInt() + ", but this release reads version " + FORMAT_VERSION);
+        }
+    }
+
+    private Options createOptions() {
+        Options result = new Options()
+                .setCreateIfMissing(true)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+                .setTargetFileSizeBase(8 << 20)
+                .setMaxBytesForLevelBase(32 << 20)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(MIN_BLOB_BYTES)
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(0.05)
+                .setAllowFAllocate(false)
+                .setMaxOpenFiles(MAX_OPEN_FILES)
+                .setTableCacheNumshardbits(0)
+                .setMaxFileOpeningThreads(1)
+                .setCompactionReadaheadSize(256 << 10)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(3)
+                .setMaxLogFileSize(1 << 20);
+        return result.setTableFormatConfig(
+                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+    }
+
+    private void closeOptions() {
+        options.close();
+        filter.close();
+        blockCache.close();
+    }
+
+    /** A put, or a delete if {@code value} is null. */
+    record Write(byte[] key, byte @Nullable [] value) {}
+}

@@ -1,0 +1,226 @@
+package org.dunmore.weft.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.server.storage.Database.Write;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the event loop's writes to the database. Between two tasks it takes all uncommitted writes as one atomic batch,
+ * which a second thread writes, and syncs if somebody waits for it. Writes that arrive meanwhile form the next batch.
+ * Except for {@link #close}, use it on the event loop only.
+ */
+public final class GroupCommitter implements CommitGate, AutoCloseable {
+    /** Below this much free space the server refuses new data, so that flushes and compactions still succeed. */
+    public static final long RESERVE_BYTES = 64 << 20;
+
+    /** Writes that nobody waits for are committed at this interval, or once they reach {@link #EAGER_BATCH_BYTES}. */
+    private static final int TICK_MILLIS = 250;
+
+    private static final int EAGER_BATCH_BYTES = 512 << 10;
+
+    /** With this much waiting behind a running commit, the event loop blocks until the disk has taken that commit. */
+    private static final int MAX_PENDING_BYTES = 8 << 20;
+
+    private static final CompletableFuture<Void> DURABLE = CompletableFuture.completedFuture(null);
+
+    private final Database database;
+    private final EventLoop eventLoop;
+    private final Listener listener;
+    private final OverlayStore store;
+    private final ExecutorService commitThread =
+            Executors.newSingleThreadExecutor(task -> new Thread(task, "weft-commit"));
+
+    /** One future a call, because the dependents of a shared future would run in reverse order. */
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    private long writeCount;
+    private long durableWriteCount;
+    private long pendingBytes;
+    private long commitCount;
+    private long commitNanos;
+    private @Nullable Commit runningCommit;
+    private boolean checkScheduled;
+    private boolean storageAvailable;
+    private @Nullable RuntimeException failure;
+
+    public GroupCommitter(Database database, EventLoop eventLoop, Listener listener) {
+        this.database = database;
+        this.eventLoop = eventLoop;
+        this.listener = listener;
+        store = new OverlayStore(database, new OverlayStore.Listener() {
+            @Override
+            public void onWritten(int heapBytes) {
+                recordWrite(heapBytes);
+            }
+
+            @Override
+            public void onReadFailed(StorageException cause) {
+                abort(cause);
+            }
+        });
+        storageAvailable = database.getFreeBytes() >= RESERVE_BYTES;
+        var _ = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public KeyValueStore getStore() {
+        return store;
+    }
+
+    public long getCommitCount() {
+        return commitCount;
+    }
+
+    /** Returns the total time that commits have taken on the second thread. */
+    public long getCommitNanos() {
+        return commitNanos;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitDurable() {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (durableWriteCount == writeCount && waiters.isEmpty()) {
+            return DURABLE;
+        }
+        Waiter waiter = new Waiter(writeCount, new CompletableFuture<>());
+        waiters.add(waiter);
+        scheduleCheck();
+        return waiter.future();
+    }
+
+    @Override
+    public boolean isStorageAvailable() {
+        return storageAvailable && failure == null;
+    }
+
+    /** Stops all further commits and fails the waiters, because the state in the heap can no longer be trusted. */
+    public void abort(RuntimeException cause) {
+        if (failure == null) {
+            failure = cause;
+            while (!waiters.isEmpty()) {
+                waiters.remove().future().completeExceptionally(cause);
+            }
+            listener.onFailed(cause);
+        }
+    }
+
+    /** Makes the remaining writes durable, unless aborted. Call it after the event loop has terminated. */
+    @Override
+    public void close() {
+        commitThread.close();
+        if (failure == null && durableWriteCount < writeCount) {
+            database.writeBatch(store.copyWrites(), true);
+        }
+    }
+
+    private void recordWrite(int heapBytes) {
+        writeCount++;
+        pendingBytes += heapBytes;
+        if (pendingBytes >= EAGER_BATCH_BYTES) {
+            scheduleCheck();
+        }
+        listener.onWritten();
+    }
+
+    private void scheduleCheck() {
+        if (!checkScheduled && (runningCommit == null || pendingBytes >= MAX_PENDING_BYTES)) {
+            checkScheduled = true;
+            eventLoop.execute(this::startCommitIfDue);
+        }
+    }
+
+    private void startCommitIfDue() {
+        checkScheduled = false;
+        if (runningCommit != null && pendingBytes >= MAX_PENDING_BYTES) {
+            finishCommit(runningCommit);
+        } else if (!waiters.isEmpty() || pendingBytes >= EAGER_BATCH_BYTES) {
+            startCommit();
+        }
+    }
+
+    private void runTick() {
+        // Twice the reserve must be free to resume, so that availability does not oscillate.
+        boolean available = database.getFreeBytes() >= (storageAvailable ? RESERVE_BYTES : 2 * RESERVE_BYTES);
+        if (available != storageAvailable) {
+            storageAvailable = available;
+            listener.onAvailabilityChanged(available);
+        }
+        if (pendingBytes > 0) {
+            startCommit();
+        }
+    }
+
+    private void startCommit() {
+        if (runningCommit != null || failure != null || eventLoop.isShuttingDown()) {
+            return;
+        }
+        List<Write> writes = store.copyWrites();
+        boolean sync = !waiters.isEmpty();
+        Commit commit = new Commit(writes, sync ? writeCount : durableWriteCount, new CompletableFuture<>());
+        runningCommit = commit;
+        pendingBytes = 0;
+        commitThread.execute(() -> {
+            long startNanos = System.nanoTime();
+            try {
+                database.writeBatch(writes, sync);
+                commit.durationNanos().complete(System.nanoTime() - startNanos);
+            } catch (RuntimeException e) {
+                commit.durationNanos().completeExceptionally(e);
+            }
+            try {
+                eventLoop.execute(() -> finishCommit(commit));
+            } catch (RejectedExecutionException e) {
+                // The event loop has terminated, and close() commits these writes again.
+            }
+        });
+    }
+
+    /** Blocks if {@code commit} is still running. */
+    @SuppressWarnings("ReferenceEquality")
+    private void finishCommit(Commit commit) {
+        if (commit != runningCommit) {
+            return;
+        }
+        try {
+            commitNanos += commit.durationNanos().join();
+        } catch (CompletionException e) {
+            abort((RuntimeException) requireNonNull(e.getCause()));
+            return;
+        }
+        commitCount++;
+        runningCommit = null;
+        store.removeCommitted(commit.writes());
+        durableWriteCount = commit.durableWriteCount();
+        while (!waiters.isEmpty() && waiters.element().writeCount() <= durableWriteCount) {
+            waiters.remove().future().complete(null);
+        }
+        startCommitIfDue();
+    }
+
+    /** Receives notifications on the event loop. */
+    public interface Listener {
+        /** Called inside every put and delete, so it may only schedule work. */
+        void onWritten();
+
+        void onAvailabilityChanged(boolean available);
+
+        /** Called once. Nothing is committed afterwards; the owner must rebuild all state from the database. */
+        void onFailed(RuntimeException cause);
+    }
+
+    private record Waiter(long writeCount, CompletableFuture<Void> future) {}
+
+    private record Commit(List<Write> writes, long durableWriteCount, CompletableFuture<Long> durationNanos) {}
+}

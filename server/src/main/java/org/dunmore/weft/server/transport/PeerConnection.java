@@ -1,0 +1,158 @@
+package org.dunmore.weft.server.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/** One federation socket: plain TCP at first, then length-prefixed frames over TLS. */
+final class PeerConnection extends ChannelInboundHandlerAdapter {
+    private static final int LENGTH_BYTES = 3;
+
+    private final Channel channel;
+    private final FederationTls tls;
+    private final Listener listener;
+    private final boolean outbound;
+    private @Nullable SslHandler sslHandler;
+    private long id;
+    private boolean secured;
+    private boolean closed;
+
+    PeerConnection(Channel channel, FederationTls tls, boolean outbound, Listener listener) {
+        this.channel = channel;
+        this.tls = tls;
+        this.outbound = outbound;
+        this.listener = listener;
+        channel.pipeline().addLast(this);
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    boolean isOutbound() {
+        return outbound;
+    }
+
+    boolean isSecured() {
+        return secured;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Returns the protocol's ID of this connection. An inbound connection has one only after it is secured. */
+    long getId() {
+        return id;
+    }
+
+    void setId(long id) {
+        this.id = id;
+    }
+
+    void startTls() {
+        sslHandler = new SslHandler(tls.createEngine(outbound));
+        // The protocol times out its own dials, and PendingHandshakes times out the others.
+        sslHandler.setHandshakeTimeoutMillis(0);
+        channel.pipeline()
+                .addFirst(
+                        sslHandler,
+                        new LengthFieldBasedFrameDecoder(
+                                LENGTH_BYTES + Protocol.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES));
+    }
+
+    /** Queues {@code frame} until the next flush of the channel. */
+    void writeFrame(byte[] frame) {
+        int frameBytes = frame.length;
+        ByteBuf buffer = channel.alloc().heapBuffer(LENGTH_BYTES + frameBytes);
+        channel.write(buffer.writeMedium(frameBytes).writeBytes(frame)).addListener(result -> {
+            if (result.isSuccess()) {
+                listener.onWritten(this, frameBytes);
+            } else {
+                fail(result.cause());
+            }
+        });
+    }
+
+    /** Resets the connection without a notification. */
+    void abort() {
+        closed = true;
+        // Closing from the TLS handler's context skips close_notify, which would wait behind unsent bytes.
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        var _ = first != null ? first.close() : channel.close();
+    }
+
+    /** Resets the connection and notifies the listener, once. */
+    void fail(@Nullable Throwable cause) {
+        if (!closed) {
+            abort();
+            listener.onClosed(this, cause);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (sslHandler == null && !outbound) {
+            // Most inbound connections are probes that send nothing, so the TLS engine is created this late.
+            startTls();
+            context.pipeline().fireChannelRead(message);
+            return;
+        }
+        ByteBuf buffer = (ByteBuf) message;
+        byte[] frame = ByteBufUtil.getBytes(buffer);
+        buffer.release();
+        if (!secured) {
+            fail(new SSLException("peer sent data outside TLS"));
+        } else if (!closed) {
+            listener.onFrame(this, frame);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+            throws SSLException, CertificateException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && !closed) {
+            if (handshake.isSuccess()) {
+                ServerCertificate peer = tls.getPeer(requireNonNull(sslHandler).engine());
+                int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
+                secured = true;
+                listener.onSecured(this, peer, roundTripMillis);
+            } else {
+                fail(handshake.cause());
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    /** Receives a connection's events on the event loop. */
+    interface Listener {
+        void onSecured(PeerConnection connection, ServerCertificate peer, int roundTripMillis);
+
+        void onFrame(PeerConnection connection, byte[] frame);
+
+        void onWritten(PeerConnection connection, int frameBytes);
+
+        void onClosed(PeerConnection connection, @Nullable Throwable cause);
+    }
+}

@@ -1,0 +1,71 @@
+package org.dunmore.weft.server.transport;
+
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** Bounds the number and the age of inbound connections that have not completed TLS. */
+final class PendingHandshakes {
+    static final int MAX_COUNT = 512;
+
+    /** Servers behind one NAT share an address, so this is well above 1. */
+    static final int MAX_COUNT_PER_ADDRESS = 64;
+
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final int SWEEP_SECONDS = 5;
+
+    /** In order of arrival. */
+    private final Map<PeerConnection, Arrival> arrivals = new LinkedHashMap<>();
+
+    private final Map<InetAddress, Integer> countsByAddress = new HashMap<>();
+
+    PendingHandshakes(EventLoop eventLoop) {
+        var _ = eventLoop.scheduleWithFixedDelay(this::abortExpired, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** At a limit it aborts the oldest connection, not the new one: idle sockets then cannot lock out real peers. */
+    void add(PeerConnection connection) {
+        InetAddress address = ((InetSocketAddress) connection.getChannel().remoteAddress()).getAddress();
+        if (countsByAddress.getOrDefault(address, 0) >= MAX_COUNT_PER_ADDRESS) {
+            abortOldestIf(arrival -> arrival.address().equals(address));
+        } else if (arrivals.size() >= MAX_COUNT) {
+            abortOldestIf(_ -> true);
+        }
+        arrivals.put(connection, new Arrival(address, System.nanoTime()));
+        countsByAddress.merge(address, 1, Integer::sum);
+    }
+
+    void remove(PeerConnection connection) {
+        Arrival arrival = arrivals.remove(connection);
+        if (arrival != null) {
+            countsByAddress.computeIfPresent(arrival.address(), (_, count) -> count == 1 ? null : count - 1);
+        }
+    }
+
+    private void abortExpired() {
+        long nowNanos = System.nanoTime();
+        boolean aborted = true;
+        while (aborted) {
+            aborted = abortOldestIf(arrival -> nowNanos - arrival.timeNanos() > TIMEOUT_NANOS);
+        }
+    }
+
+    private boolean abortOldestIf(Predicate<Arrival> condition) {
+        for (Map.Entry<PeerConnection, Arrival> entry : arrivals.entrySet()) {
+            if (condition.test(entry.getValue())) {
+                PeerConnection connection = entry.getKey();
+                remove(connection);
+                connection.abort();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private record Arrival(InetAddress address, long timeNanos) {}
+}

@@ -1,0 +1,244 @@
+package org.dunmore.weft.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.server.storage.CommitGate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a {@link Protocol} to sockets, timers and the disk. Use it on the event loop only. */
+public final class ProtocolDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final Protocol protocol;
+    private final EventLoop eventLoop;
+    private final FederationTls tls;
+    private final InetAddress localAddress;
+    private final CommitGate commitGate;
+    private final Consumer<RuntimeException> failureHandler;
+    private final PollScheduler scheduler;
+    private final PendingHandshakes pendingHandshakes;
+    private final AddressResolver resolver = new AddressResolver();
+    private final PeerConnection.Listener connectionListener = new ConnectionListener();
+    private final Long2ObjectOpenHashMap<PeerConnection> connections = new Long2ObjectOpenHashMap<>();
+    private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
+    private final TransportCounters counters = new TransportCounters();
+    private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+    private boolean failed;
+
+    /**
+     * Creates a driver that is idle until {@link #requestPoll} or {@link #acceptChannel}.
+     *
+     * @param localAddress the source address of outbound connections, unless it is the wildcard address
+     * @param failureHandler receives the first exception from {@code protocol}, which is never called again
+     */
+    public ProtocolDriver(
+            Protocol protocol,
+            EventLoop eventLoop,
+            FederationTls tls,
+            InetAddress localAddress,
+            CommitGate commitGate,
+            Consumer<RuntimeException> failureHandler) {
+        this.protocol = protocol;
+        this.eventLoop = eventLoop;
+        this.tls = tls;
+        this.localAddress = localAddress;
+        this.commitGate = commitGate;
+        this.failureHandler = failureHandler;
+        scheduler = new PollScheduler(eventLoop, this::pollProtocol);
+        pendingHandshakes = new PendingHandshakes(eventLoop);
+    }
+
+    /** Polls the protocol after the current task. */
+    public void requestPoll() {
+        scheduler.requestPoll();
+    }
+
+    public void acceptChannel(Channel channel) {
+        TcpOptions.configure(channel);
+        pendingHandshakes.add(new PeerConnection(channel, tls, false, connectionListener));
+    }
+
+    public void setStorageAvailable(boolean available) {
+        deliverInput(() -> protocol.setStorageAvailable(available));
+    }
+
+    public TransportCounters getCounters() {
+        return counters;
+    }
+
+    private void deliverInput(Runnable input) {
+        if (failed || eventLoop.isShuttingDown()) {
+            return;
+        }
+        try {
+            input.run();
+        } catch (RuntimeException | Error e) {
+            reportFailure(e);
+        }
+        requestPoll();
+    }
+
+    private long pollProtocol() {
+        if (failed) {
+            return Long.MAX_VALUE;
+        }
+        try {
+            long delayMillis = protocol.poll();
+            protocol.drainEffects().forEach(this::performEffect);
+            unflushedChannels.forEach(Channel::flush);
+            unflushedChannels.clear();
+            return delayMillis;
+        } catch (RuntimeException | Error e) {
+            reportFailure(e);
+            return Long.MAX_VALUE;
+        }
+    }
+
+    private void reportFailure(Throwable cause) {
+        failed = true;
+        failureHandler.accept(new IllegalStateException("internal error in the federation protocol", cause));
+    }
+
+    private void performEffect(Effect effect) {
+        switch (effect) {
+            case Effect.Dial(long id, String address) -> dial(id, address);
+            case Effect.Secure(long id) -> applyToConnection(id, PeerConnection::startTls);
+            case Effect.Send(long id, byte[] frame) ->
+                applyToConnection(id, connection -> {
+                    connection.writeFrame(frame);
+                    unflushedChannels.add(connection.getChannel());
+                });
+            case Effect.SetReading(long id, boolean enabled) ->
+                applyToConnection(
+                        id, connection -> connection.getChannel().config().setAutoRead(enabled));
+            case Effect.Close(long id) ->
+                applyToConnection(id, connection -> {
+                    connections.remove(id);
+                    connection.abort();
+                });
+            case Effect.Sync(long token) -> {
+                var _ = commitGate.awaitDurable().thenRun(() -> deliverInput(() -> protocol.onSynced(token)));
+            }
+        }
+    }
+
+    /** Does nothing for a connection that has closed since the protocol emitted the effect. */
+    private void applyToConnection(long id, Consumer<PeerConnection> action) {
+        PeerConnection connection = connections.get(id);
+        if (connection != null) {
+            action.accept(connection);
+        }
+    }
+
+    private void dial(long id, String address) {
+        counters.dialCount++;
+        Channel channel;
+        try {
+            channel = new EpollSocketChannel();
+        } catch (ChannelException e) {
+            logWarning("cannot create a socket for " + address, e);
+            deliverInput(() -> protocol.onClosed(id));
+            return;
+        }
+        TcpOptions.configure(channel);
+        channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
+        channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
+        PeerConnection connection = new PeerConnection(channel, tls, true, connectionListener);
+        connection.setId(id);
+        connections.put(id, connection);
+        var _ = eventLoop.register(channel);
+        var _ = resolver.resolve(address)
+                .whenCompleteAsync(
+                        (remote, failure) -> {
+                            if (failure != null) {
+                                connection.fail(failure);
+                            } else if (!connection.isClosed()) {
+                                connect(connection, remote);
+                            }
+                        },
+                        eventLoop);
+    }
+
+    private void connect(PeerConnection connection, InetSocketAddress remote) {
+        Channel channel = connection.getChannel();
+        boolean bindsSource = !localAddress.isAnyLocalAddress()
+                && localAddress.getAddress().length == remote.getAddress().getAddress().length;
+        channel.connect(remote, bindsSource ? new InetSocketAddress(localAddress, 0) : null)
+                .addListener(result -> {
+                    if (result.isSuccess() && channel.isActive()) {
+                        int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
+                        deliverInput(() -> protocol.onDialed(connection.getId(), roundTripMillis));
+                    } else {
+                        connection.fail(result.cause());
+                    }
+                });
+    }
+
+    /** Logs at most one warning an interval, because anybody on the network can cause them. */
+    private void logWarning(String message, Throwable cause) {
+        if (System.nanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+            lastWarningNanos = System.nanoTime();
+            LOG.warn("{}: {}", message, String.valueOf(cause.getMessage()).replaceAll("\\p{Cntrl}", "?"));
+        }
+    }
+
+    private final class ConnectionListener implements PeerConnection.Listener {
+        @Override
+        public void onSecured(PeerConnection connection, ServerCertificate peer, int roundTripMillis) {
+            counters.handshakeCount++;
+            if (connection.isOutbound()) {
+                deliverInput(() -> protocol.onSecured(connection.getId(), peer));
+            } else {
+                pendingHandshakes.remove(connection);
+                deliverInput(() -> {
+                    connection.setId(protocol.onAccepted(peer, roundTripMillis));
+                    connections.put(connection.getId(), connection);
+                });
+            }
+        }
+
+        @Override
+        public void onFrame(PeerConnection connection, byte[] frame) {
+            counters.receivedBytes += frame.length;
+            deliverInput(() -> protocol.onFrame(connection.getId(), frame));
+        }
+
+        @Override
+        public void onWritten(PeerConnection connection, int frameBytes) {
+            counters.sentBytes += frameBytes;
+            deliverInput(() -> protocol.onWritten(connection.getId(), frameBytes));
+        }
+
+        @Override
+        public void onClosed(PeerConnection connection, @Nullable Throwable cause) {
+            if (cause instanceof SSLException && !connection.isSecured()) {
+                counters.failedHandshakeCount++;
+                logWarning("TLS handshake with " + connection.getChannel().remoteAddress() + " failed", cause);
+            }
+            if (connection.isOutbound() || connection.isSecured()) {
+                connections.remove(connection.getId());
+                deliverInput(() -> protocol.onClosed(connection.getId()));
+            } else {
+                pendingHandshakes.remove(connection);
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package org.dunmore.weft.server.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The Linux socket options of federation connections. */
+public final class TcpOptions {
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_CONGESTION = 13;
+    private static final int TCP_CA_NAME_MAX = 16;
+    private static final RawUnixChannelOption CONGESTION_CONTROL =
+            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, TCP_CA_NAME_MAX);
+
+    /** Limits what the kernel queues ahead of a live event: 16 KiB take 0.5 s at 256 kbit/s and 13 ms at 10 Mbit/s. */
+    private static final long MAX_UNSENT_BYTES = 16 << 10;
+
+    private TcpOptions() {}
+
+    /** Returns whether the kernel lets this process select BBR. */
+    public static boolean isBbrAvailable() {
+        Channel probe = new EpollSocketChannel();
+        try {
+            return selectBbr(probe);
+        } finally {
+            probe.unsafe().closeForcibly();
+        }
+    }
+
+    /** Applies the options. A close then sends a reset, so neither end keeps unsent bytes or a TIME_WAIT entry. */
+    static void configure(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+        selectBbr(channel);
+    }
+
+    /** Returns the kernel's smoothed round-trip time, rounded up. */
+    static int getRoundTripMillis(Channel channel) {
+        return (int) Math.ceilDiv(((EpollSocketChannel) channel).tcpInfo().rtt(), 1000);
+    }
+
+    private static boolean selectBbr(Channel channel) {
+        byte[] name = Arrays.copyOf("bbr".getBytes(UTF_8), TCP_CA_NAME_MAX);
+        try {
+            return channel.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(name));
+        } catch (ChannelException e) {
+            // The kernel keeps its default algorithm. The doctor command reports this.
+            return false;
+        }
+    }
+}

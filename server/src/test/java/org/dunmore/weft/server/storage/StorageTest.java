@@ -1,0 +1,171 @@
+package org.dunmore.weft.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoop;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.storage.Database.Write;
+import org.dunmore.weft.server.transport.Sockets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StorageTest {
+    private static final byte[] KEY = {0x70, 1};
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void overlayMatchesMemoryStoreAtEveryStageOfACommit() {
+        Random random = new Random(1);
+        try (Database database = new Database(directory)) {
+            OverlayStore store = new OverlayStore(database);
+            MemoryStore expected = new MemoryStore();
+            List<Write> batch = List.of();
+            for (int step = 0; step < 6000; step++) {
+                byte[] key = {0x70, (byte) (random.nextInt(40) * 6)};
+                if (random.nextInt(3) == 0) {
+                    store.delete(key);
+                    expected.delete(key);
+                } else {
+                    byte[] value = new byte[random.nextInt(20) == 0 ? 5000 : random.nextInt(3)];
+                    random.nextBytes(value);
+                    store.put(key, value);
+                    expected.put(key, value);
+                }
+                switch (step % 30) {
+                    case 0 -> batch = store.copyWrites();
+                    case 10 -> database.writeBatch(batch, false);
+                    case 20 -> store.removeCommitted(batch);
+                    default -> {}
+                }
+                int start = random.nextInt(255);
+                byte[] startKey = {0x70, (byte) start};
+                byte[] endKey = {0x70, (byte) random.nextInt(start, 256)};
+                int limit = 1 + random.nextInt(20);
+                boolean ascending = random.nextBoolean();
+                assertThat(store.get(startKey)).isEqualTo(expected.get(startKey));
+                assertThat(scanRange(store, startKey, endKey, ascending, limit))
+                        .isEqualTo(scanRange(expected, startKey, endKey, ascending, limit));
+            }
+        }
+    }
+
+    @Test
+    void completesWaitersInOrderAfterTheirWritesReachTheDatabase() throws Exception {
+        try (Fixture fixture = new Fixture(directory)) {
+            List<Integer> completed = new ArrayList<>();
+            CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+            for (int index = 0; index < 300; index++) {
+                int number = index;
+                byte[] key = Table.ROWS.createKey(number);
+                last = fixture.runOnLoop(() -> {
+                    // Every hundredth value exceeds the limit on pending bytes.
+                    fixture.committer.getStore().put(key, new byte[number % 100 == 50 ? 9 << 20 : 10]);
+                    return fixture.committer
+                            .awaitDurable()
+                            .thenRun(() -> completed.add(fixture.database.get(key) == null ? -1 : number));
+                });
+            }
+            last.get(30, TimeUnit.SECONDS);
+            assertThat(completed).isEqualTo(IntStream.range(0, 300).boxed().toList());
+            assertThat(fixture.eventLoop
+                            .submit(() -> fixture.committer.awaitDurable().isDone())
+                            .get())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void closeCommitsWritesThatNobodyAwaited() throws Exception {
+        try (Fixture fixture = new Fixture(directory)) {
+            fixture.eventLoop
+                    .submit(() -> fixture.committer.getStore().put(KEY, KEY))
+                    .get();
+        }
+        try (Database database = new Database(directory)) {
+            assertThat(database.get(KEY)).isEqualTo(KEY);
+        }
+    }
+
+    @Test
+    void abortFailsWaitersAndDiscardsTheUnfinishedTask() {
+        try (Fixture fixture = new Fixture(directory)) {
+            CompletableFuture<Void> durable = fixture.runOnLoop(() -> {
+                fixture.committer.getStore().put(KEY, KEY);
+                CompletableFuture<Void> waiter = fixture.committer.awaitDurable();
+                fixture.committer.abort(new IllegalStateException("planted"));
+                return waiter;
+            });
+            assertThatThrownBy(durable::join).hasRootCauseMessage("planted");
+        }
+        try (Database database = new Database(directory)) {
+            assertThat(database.get(KEY)).isNull();
+        }
+    }
+
+    @Test
+    void refusesAnotherFormatVersion() {
+        try (Database database = new Database(directory)) {
+            database.writeBatch(List.of(new Write(Table.FORMAT_VERSION.createKey(), new byte[] {0, 0, 0, 99})), true);
+        }
+        assertThatThrownBy(() -> new Database(directory)).hasMessageContaining("format version 99");
+    }
+
+    private static List<String> scanRange(
+            KeyValueStore store, byte[] startKey, byte[] endKey, boolean ascending, int limit) {
+        List<String> entries = new ArrayList<>();
+        KeyValueStore.Visitor visitor =
+                (key, value) -> entries.add(key[1] + "=" + Arrays.hashCode(value)) && entries.size() < limit;
+        if (ascending) {
+            store.scan(startKey, endKey, visitor);
+        } else {
+            store.scanBackward(startKey, endKey, visitor);
+        }
+        return entries;
+    }
+
+    private static final class Fixture implements AutoCloseable, GroupCommitter.Listener {
+        final EventLoop eventLoop = Sockets.createEventLoop();
+        final Database database;
+        final GroupCommitter committer;
+
+        Fixture(Path directory) {
+            database = new Database(directory);
+            committer = new GroupCommitter(database, eventLoop, this);
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // thenCompose awaits the inner future.
+        CompletableFuture<Void> runOnLoop(Supplier<CompletableFuture<Void>> task) {
+            return CompletableFuture.supplyAsync(task, eventLoop).thenCompose(result -> result);
+        }
+
+        @Override
+        public void onWritten() {}
+
+        @Override
+        public void onAvailabilityChanged(boolean available) {}
+
+        @Override
+        public void onFailed(RuntimeException cause) {}
+
+        @Override
+        public void close() {
+            Sockets.stopEventLoop(eventLoop);
+            committer.close();
+            database.close();
+        }
+    }
+}
