@@ -1,10 +1,14 @@
 package org.dunmore.weft.lab.cluster;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.dunmore.weft.lab.network.Link;
+import org.dunmore.weft.lab.network.MultiHostNetwork;
+import org.dunmore.weft.lab.network.NamespaceNetwork;
+import org.dunmore.weft.lab.network.ProxyNetwork;
 
 /**
  * Describes a cluster. Set the fields, then pass it to {@link Cluster#launch}. In a multi-host run every host uses the
@@ -50,6 +54,38 @@ public final class ClusterSpec {
 
     /** Whether cuts use a TCP proxy, which needs no root but hides loss and slow start. Only for the demo. */
     public boolean useProxy;
+
+    /** Throws {@link IllegalArgumentException} unless the fields are consistent. */
+    void validate() {
+        int maxServers = useProxy
+                ? ProxyNetwork.MAX_SERVERS
+                : hosts.isEmpty() ? NamespaceNetwork.MAX_SERVERS : hosts.size() * MultiHostNetwork.MAX_SERVERS_PER_HOST;
+        require(serverCount >= 1 && serverCount <= maxServers, "%d servers, expected 1 to %d", serverCount, maxServers);
+        require(
+                hostIndex >= 0 && hostIndex < Math.max(1, hosts.size()),
+                "host index %d for hosts %s",
+                hostIndex,
+                hosts);
+        require(
+                links.isEmpty() || (hosts.isEmpty() && !useProxy),
+                "links, which only a single-host run can emulate; leave the link conditions to the network between the hosts");
+        Set<Integer> assigned = new HashSet<>();
+        sites.forEach((site, indexes) -> indexes.forEach(
+                index -> require(assigned.add(index), "server %d in site '%s' and in another site", index, site)));
+        Set<Set<String>> linkedPairs = new HashSet<>();
+        for (Link link : links) {
+            Set<String> pair = Set.of(link.firstSite(), link.secondSite());
+            require(sites.keySet().containsAll(pair), "a link between %s, but only the sites %s", pair, sites.keySet());
+            require(linkedPairs.add(pair), "two links between %s", pair);
+        }
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static void require(boolean condition, String format, Object... values) {
+        if (!condition) {
+            throw new IllegalArgumentException("cluster has " + format.formatted(values));
+        }
+    }
 
     /** Returns the index of the host that runs a server. Hosts run contiguous blocks of nearly equal size. */
     public int getHostIndexOf(int serverIndex) {

@@ -1,11 +1,14 @@
 package org.dunmore.weft.lab.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses sets of server indexes such as {@code 0-9,12}. */
+/** Parses and formats sets of server indexes such as {@code 0-9,12}. */
 public final class IndexRanges {
     private static final Pattern RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
 
@@ -31,5 +34,19 @@ public final class IndexRanges {
             }
         }
         return indexes;
+    }
+
+    static String formatIndexes(Set<Integer> indexes) {
+        List<String> ranges = new ArrayList<>();
+        for (int first : new TreeSet<>(indexes)) {
+            if (!indexes.contains(first - 1)) {
+                int last = first;
+                while (indexes.contains(last + 1)) {
+                    last++;
+                }
+                ranges.add(first == last ? Integer.toString(first) : first + "-" + last);
+            }
+        }
+        return String.join(",", ranges);
     }
 }

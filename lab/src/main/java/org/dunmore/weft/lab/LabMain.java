@@ -1,0 +1,36 @@
+package org.dunmore.weft.lab;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import org.dunmore.weft.lab.cluster.ClusterCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The subcommands of {@code ./weft} that run many servers. */
+@Command(
+        name = "weft",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {ClusterCommand.class})
+public final class LabMain {
+    private LabMain() {}
+
+    public static void main(String[] arguments) {
+        CommandLine commandLine = new CommandLine(new LabMain());
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer("%nAlso: 'weft test', 'weft build', and the operator's commands ('weft --help').");
+        System.exit(commandLine
+                .setExecutionExceptionHandler((exception, _, _) -> {
+                    if (!(exception instanceof IOException || exception instanceof IllegalArgumentException)) {
+                        throw exception;
+                    }
+                    System.err.println(
+                            "weft: " + (exception instanceof FileSystemException ? exception : exception.getMessage()));
+                    return 1;
+                })
+                .execute(arguments));
+    }
+}

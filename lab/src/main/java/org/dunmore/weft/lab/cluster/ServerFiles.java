@@ -1,0 +1,136 @@
+package org.dunmore.weft.lab.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.lab.network.Network;
+import org.dunmore.weft.lab.network.ServerAddresses;
+import org.dunmore.weft.server.config.PemFiles;
+import org.dunmore.weft.server.config.TextFiles;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Lays out a cluster's directory: keys, certificates and a configuration file for each server. */
+final class ServerFiles {
+    private static final int SEED_SERVER_COUNT = 3;
+
+    private final Path directory;
+    private final ClusterSpec spec;
+    private final Network network;
+
+    ServerFiles(Path directory, ClusterSpec spec, Network network) {
+        this.directory = directory;
+        this.spec = spec;
+        this.network = network;
+    }
+
+    Path getRootCertificateFile() {
+        return directory.resolve("root.crt");
+    }
+
+    Path getServerDirectory(int index) {
+        return directory.resolve("servers").resolve(Integer.toString(index));
+    }
+
+    Path getConfigFile(int index) {
+        return getServerDirectory(index).resolve("weft.toml");
+    }
+
+    Path getLogFile(int index) {
+        return getServerDirectory(index).resolve("server.log");
+    }
+
+    Path getDataDirectory(int index) {
+        return getServerDirectory(index).resolve("data");
+    }
+
+    Path getSnapshotDirectory(int index) {
+        return getServerDirectory(index).resolve("snapshot");
+    }
+
+    ServerEndpoint buildEndpoint(int index) {
+        ServerAddresses addresses = network.getAddresses(index);
+        return new ServerEndpoint(
+                index,
+                "s" + index + ".weft.test",
+                URI.create("http://" + addresses.client()),
+                URI.create("http://" + addresses.admin()),
+                HexFormat.of().formatHex(deriveSecret("admin token " + index)));
+    }
+
+    /** Returns the servers that an operator would name as seeds: a few honest, unmetered ones, far apart. */
+    List<Integer> listSeedServers() {
+        List<Integer> candidates = IntStream.range(0, spec.serverCount)
+                .filter(index -> !spec.metered.contains(index) && !spec.hostileBehaviors.containsKey(index))
+                .boxed()
+                .toList();
+        return IntStream.range(0, SEED_SERVER_COUNT)
+                .mapToObj(
+                        rank -> candidates.isEmpty() ? 0 : candidates.get(rank * candidates.size() / SEED_SERVER_COUNT))
+                .distinct()
+                .toList();
+    }
+
+    void createFiles() throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(SigningKey.fromSeed(deriveSecret("root key")));
+        PemFiles.writeCertificate(getRootCertificateFile(), authority.createRootCertificate());
+        for (int index : spec.listLocalIndexes()) {
+            Path serverDirectory = Files.createDirectories(getServerDirectory(index));
+            ServerEndpoint endpoint = buildEndpoint(index);
+            SigningKey key = SigningKey.fromSeed(deriveSecret("server key " + index));
+            PemFiles.writePrivateKey(serverDirectory.resolve("server.key"), key);
+            PemFiles.writeCertificate(
+                    serverDirectory.resolve("server.crt"),
+                    authority.issue(endpoint.name(), key.getPublicKey(), 1).encoded());
+            TextFiles.createSecret(serverDirectory.resolve("admin.token"), endpoint.adminToken() + "\n");
+            TomlMapper.shared().writeValue(getConfigFile(index), buildConfig(index));
+        }
+    }
+
+    private ObjectNode buildConfig(int index) {
+        ServerAddresses addresses = network.getAddresses(index);
+        ObjectNode config = TomlMapper.shared()
+                .createObjectNode()
+                .put("data_directory", "data")
+                .put("root_certificate_file", getRootCertificateFile().toString())
+                .put("certificate_file", "server.crt")
+                .put("key_file", "server.key");
+        ObjectNode federation = config.putObject("federation")
+                .put("listen", addresses.federationListen())
+                .put("metered", spec.metered.contains(index));
+        federation.putArray("addresses").add(addresses.federationPublic());
+        federation.putPOJO(
+                "seeds",
+                listSeedServers().stream()
+                        .filter(seed -> seed != index)
+                        .map(seed -> network.getAddresses(seed).federationPublic())
+                        .toList());
+        spec.sites.forEach((site, indexes) -> {
+            if (spec.labelSites && indexes.contains(index)) {
+                federation.put("site", site);
+            }
+        });
+        if (!spec.dissemination.isEmpty()) {
+            federation.put("dissemination", spec.dissemination);
+        }
+        config.putObject("client")
+                .put("listen", addresses.client())
+                .put("registration", "open")
+                .put("rate_limit", false);
+        config.putObject("admin").put("listen", addresses.admin()).put("token_file", "admin.token");
+        return config;
+    }
+
+    private byte[] deriveSecret(String purpose) {
+        return Sha256.hash((spec.seed + " " + purpose).getBytes(UTF_8));
+    }
+}

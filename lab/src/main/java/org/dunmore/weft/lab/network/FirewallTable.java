@@ -1,0 +1,68 @@
+package org.dunmore.weft.lab.network;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * An nftables table with a byte counter named {@code counted}.
+ *
+ * @param commandPrefix selects the network namespace of the table
+ */
+record FirewallTable(List<String> commandPrefix, String name) {
+    private static final Pattern BYTE_COUNT = Pattern.compile("bytes (\\d+)");
+
+    /** Defines base chains, among them an {@code input} chain. */
+    void create(String chains) throws IOException {
+        runScript("create table ip %1$s\ntable ip %1$s {\n%2$s}\n".formatted(name, chains));
+    }
+
+    /** Replaces the rules of the named chains, and zeroes the counter, in one transaction. */
+    void replaceRules(Map<String, List<String>> rulesByChain) throws IOException {
+        StringBuilder script = new StringBuilder();
+        rulesByChain.keySet().forEach(chain -> script.append("flush chain ip %s %s\n".formatted(name, chain)));
+        script.append("add counter ip %1$s counted\ndelete counter ip %1$s counted\nadd counter ip %1$s counted\n"
+                .formatted(name));
+        rulesByChain.forEach((chain, rules) ->
+                rules.forEach(rule -> script.append("add rule ip %s %s %s\n".formatted(name, chain, rule))));
+        runScript(script.toString());
+    }
+
+    /** Returns rules for the input hook, where a drop is silent. In the output hook it is an error to the sender. */
+    static List<String> buildInputRules(
+            List<Flow> dropped, List<Flow> counted, Function<Flow, Stream<String>> buildMatches) {
+        return Stream.concat(
+                        dropped.stream().flatMap(buildMatches).map(match -> match + " drop"),
+                        counted.stream().flatMap(buildMatches).map(match -> match + " counter name counted accept"))
+                .toList();
+    }
+
+    static String formatSet(Set<Integer> serverIndexes, IntFunction<String> formatElement) {
+        return serverIndexes.stream().map(formatElement::apply).collect(Collectors.joining(", ", "{ ", " }"));
+    }
+
+    long readCountedBytes() throws IOException {
+        String output = runScript("list counter ip %s counted\n".formatted(name));
+        Matcher matcher = BYTE_COUNT.matcher(output);
+        if (!matcher.find()) {
+            throw new IOException("nft printed no byte count: " + output);
+        }
+        return Long.parseLong(matcher.group(1));
+    }
+
+    /** Deletes the table if it exists. */
+    void delete() throws IOException {
+        runScript("add table ip %1$s\ndelete table ip %1$s\n".formatted(name));
+    }
+
+    private String runScript(String script) throws IOException {
+        return Commands.runCommand(Commands.concatenate(commandPrefix, List.of("nft", "-f", "-")), script);
+    }
+}

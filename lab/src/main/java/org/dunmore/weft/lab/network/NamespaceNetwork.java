@@ -1,0 +1,229 @@
+package org.dunmore.weft.lab.network;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.dunmore.weft.lab.network.Commands.concatenate;
+import static org.dunmore.weft.lab.network.Commands.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * All servers in one network namespace, each on its own loopback address {@code 127.SITE.x.y}.
+ *
+ * <p>Clients enter through a veth pair that also has loopback addresses, {@code 127.77.SLOT.1} and {@code .2}. These
+ * cannot clash with a real network, and a client that outlives the namespace cannot send a packet off the machine.
+ */
+public final class NamespaceNetwork implements Network {
+    public static final int MAX_SERVERS = 2000;
+
+    private static final int MAX_SLOT = 254;
+    private static final int MAX_SITES = 150;
+    private static final int NO_SITE_OCTET = 100;
+    private static final int FEDERATION_PORT = 8448;
+    private static final int FIRST_CLIENT_PORT = 12000;
+    private static final int FIRST_ADMIN_PORT = FIRST_CLIENT_PORT + MAX_SERVERS;
+
+    private final String name;
+    private final int slot;
+    private final NavigableMap<String, Set<Integer>> sites;
+    private final List<Link> links;
+    private final long lossSeed;
+    private final FirewallTable table;
+
+    /** Refers to the namespace {@code name}, for which {@link #allocateSlot} returned {@code slot}. */
+    public NamespaceNetwork(String name, int slot, Map<String, Set<Integer>> sites, List<Link> links, long lossSeed) {
+        this.lossSeed = lossSeed;
+        this.name = name;
+        this.slot = slot;
+        this.sites = new TreeMap<>(sites);
+        this.links = links;
+        table = new FirewallTable(getEnterCommand(), "weft");
+    }
+
+    /** Creates the namespace and its veth pair. The kernel's unique device names arbitrate between launchers. */
+    public static int allocateSlot(String name) throws IOException {
+        try {
+            runCommand("ip", "netns", "add", name);
+        } catch (IOException e) {
+            throw new IOException("a cluster needs root, iproute2 and nftables: " + e.getMessage(), e);
+        }
+        for (int slot = 1; ; slot++) {
+            try {
+                runCommand("ip", "link", "add", "weft" + slot, "type", "veth", "peer", "name", "client", "netns", name);
+                return slot;
+            } catch (IOException e) {
+                if (slot == MAX_SLOT) {
+                    runCommand("ip", "netns", "delete", name);
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Sets up addresses, routes and the firewall, and starts the link emulator if there are links. */
+    @Override
+    public void configure() throws IOException {
+        if (sites.size() > MAX_SITES) {
+            throw new IllegalArgumentException("cluster has " + sites.size() + " sites, the limit is " + MAX_SITES);
+        }
+        configureVeth(List.of(), "weft" + slot, getVethAddress(1), getVethAddress(2));
+        configureVeth(getEnterCommand(), "client", getVethAddress(2), getVethAddress(1));
+        runIpBatch(getEnterCommand(), "link set lo up");
+        table.create("""
+                chain input { type filter hook input priority 0; }
+                chain output { type filter hook output priority 0; }
+                """);
+        setRules(List.of(), List.of());
+        if (!links.isEmpty()) {
+            startLinkEmulator();
+        }
+    }
+
+    private static void configureVeth(List<String> prefix, String device, String address, String peer)
+            throws IOException {
+        runCommand(concatenate(prefix, List.of("sysctl", "-w", "net.ipv4.conf." + device + ".route_localnet=1")), "");
+        // The route must be in the local table to take precedence over that table's 127.0.0.0/8.
+        runIpBatch(prefix, """
+                link set %1$s mtu 65535 up
+                address add %2$s/32 dev %1$s scope global
+                route add %3$s/32 dev %1$s src %2$s table local
+                """.formatted(device, address, peer));
+    }
+
+    /** Routes locally generated packets between linked sites out through a TUN device, which returns them later. */
+    private void startLinkEmulator() throws IOException {
+        StringBuilder script = new StringBuilder("""
+                tuntap add %1$s mode tun
+                link set %1$s mtu %2$d txqueuelen 20000 up
+                route add default dev %1$s table 1
+                rule add preference 2 lookup local
+                rule delete preference 0
+                """.formatted(LinkEmulator.DEVICE, LinkQueue.MTU));
+        List<String> arguments = new ArrayList<>(List.of(Long.toString(lossSeed)));
+        for (Link link : links) {
+            int first = getSiteOctet(link.firstSite());
+            int second = getSiteOctet(link.secondSite());
+            for (int[] octets : new int[][] {{first, second}, {second, first}}) {
+                script.append("rule add preference 1 iif lo from 127.%d.0.0/16 to 127.%d.0.0/16 lookup 1\n"
+                        .formatted(octets[0], octets[1]));
+                arguments.add(LinkEmulator.formatArgument(octets[0], octets[1], link));
+            }
+        }
+        runIpBatch(getEnterCommand(), script.toString());
+        String device = "net.ipv4.conf." + LinkEmulator.DEVICE;
+        runInside(List.of(
+                "sysctl",
+                "-w",
+                device + ".route_localnet=1",
+                device + ".accept_local=1",
+                device + ".rp_filter=0",
+                "net.ipv4.conf.all.rp_filter=0"));
+        Process emulator = new ProcessBuilder(concatenate(
+                        getEnterCommand(),
+                        Commands.buildJavaCommand(LinkEmulator.class, arguments.toArray(String[]::new))))
+                .redirectErrorStream(true)
+                .start();
+        String firstLine = emulator.inputReader(UTF_8).readLine();
+        if (!LinkEmulator.READY_LINE.equals(firstLine)) {
+            throw new IOException("link emulator failed to start: " + firstLine);
+        }
+    }
+
+    private int getSiteOctet(String site) {
+        return NO_SITE_OCTET + 1 + sites.headMap(site).size();
+    }
+
+    private String getFederationHost(int serverIndex) {
+        int siteOctet = sites.keySet().stream()
+                .filter(site -> requireNonNull(sites.get(site)).contains(serverIndex))
+                .mapToInt(this::getSiteOctet)
+                .findFirst()
+                .orElse(NO_SITE_OCTET);
+        return "127." + siteOctet + "." + serverIndex / 250 + "." + (serverIndex % 250 + 1);
+    }
+
+    private String getVethAddress(int lastOctet) {
+        return "127.77." + slot + "." + lastOctet;
+    }
+
+    @Override
+    public ServerAddresses getAddresses(int serverIndex) {
+        String federation = getFederationHost(serverIndex) + ":" + FEDERATION_PORT;
+        return new ServerAddresses(
+                federation,
+                federation,
+                getVethAddress(2) + ":" + (FIRST_CLIENT_PORT + serverIndex),
+                getVethAddress(2) + ":" + (FIRST_ADMIN_PORT + serverIndex));
+    }
+
+    @Override
+    public List<String> getCommandPrefix(int serverIndex) {
+        return getEnterCommand();
+    }
+
+    /**
+     * Drops at the receiver. The sender also zeroes the TTL, for the link emulator to discard: a packet sent in a cut
+     * then neither uses the link nor arrives after the heal.
+     */
+    @Override
+    public void setRules(List<Flow> dropped, List<Flow> counted) throws IOException {
+        table.replaceRules(Map.of(
+                "input",
+                FirewallTable.buildInputRules(dropped, counted, flow -> Stream.of(buildMatch(flow))),
+                "output",
+                dropped.stream().map(flow -> buildMatch(flow) + " ip ttl set 0").toList()));
+    }
+
+    private String buildMatch(Flow flow) {
+        return "ip saddr " + FirewallTable.formatSet(flow.sources(), this::getFederationHost) + " ip daddr "
+                + FirewallTable.formatSet(flow.destinations(), this::getFederationHost);
+    }
+
+    @Override
+    public long readCountedBytes() throws IOException {
+        return table.readCountedBytes();
+    }
+
+    @Override
+    public String describeMethod() {
+        return "nftables drops in a network namespace" + (links.isEmpty() ? "" : "; links emulated on a TUN device");
+    }
+
+    @Override
+    public void destroy() throws IOException {
+        if (!Files.exists(getNamespaceFile())) {
+            return;
+        }
+        runCommand("ip", "netns", "pids", name)
+                .lines()
+                .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+                .forEach(ProcessHandle::destroyForcibly);
+        runIpBatch(getEnterCommand(), "link delete client");
+        runCommand("ip", "netns", "delete", name);
+    }
+
+    private Path getNamespaceFile() {
+        return Path.of("/run/netns", name);
+    }
+
+    private List<String> getEnterCommand() {
+        return List.of("nsenter", "--net=" + getNamespaceFile());
+    }
+
+    private void runInside(List<String> command) throws IOException {
+        runCommand(concatenate(getEnterCommand(), command), "");
+    }
+
+    static void runIpBatch(List<String> prefix, String script) throws IOException {
+        runCommand(concatenate(prefix, List.of("ip", "-batch", "-")), script + "\n");
+    }
+}

@@ -1,0 +1,29 @@
+package org.dunmore.weft.lab.network;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Gives servers their addresses, and drops or counts the federation traffic between them. */
+public interface Network {
+    /** Sets the network up. Call it once, before any server starts. */
+    void configure() throws IOException;
+
+    ServerAddresses getAddresses(int serverIndex);
+
+    /** Returns the command that a server's command is appended to, in order to run it in this network. */
+    List<String> getCommandPrefix(int serverIndex);
+
+    /**
+     * Atomically replaces the rules. Packets of {@code dropped} vanish without an error to their sender. Other packets
+     * of {@code counted} add to {@link #readCountedBytes}.
+     */
+    void setRules(List<Flow> dropped, List<Flow> counted) throws IOException;
+
+    /** Returns the bytes of the counted flows that this host's servers received since {@link #setRules}. */
+    long readCountedBytes() throws IOException;
+
+    String describeMethod();
+
+    /** Removes everything that creating this network added to the host. */
+    void destroy() throws IOException;
+}

@@ -1,0 +1,86 @@
+package org.dunmore.weft.lab;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final String PREFIX = "org.dunmore.weft.";
+    private static final List<String> MODULES = List.of("core", "federation", "server", "lab");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("org.dunmore.weft");
+
+    private static final Pattern IO_AND_THREAD_CLASSES = Pattern.compile(String.join(
+            "|",
+            "java\\.(net|nio\\.file|nio\\.channels)\\..*",
+            "javax\\.net\\..*",
+            "java\\.io\\.(File.*|RandomAccessFile|PrintStream)",
+            "java\\.lang\\.(Thread|Process.*)",
+            "java\\.util\\.Timer",
+            "java\\.util\\.concurrent\\.(.*Executor.*|ForkJoin.*|ThreadLocalRandom|locks\\..*)",
+            "java\\.time\\.(Clock|InstantSource)",
+            "(io\\.netty|org\\.rocksdb)\\..*"));
+
+    private static final Pattern CLOCK_AND_THREAD_METHODS = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime)\\(.*",
+            "java\\.lang\\.Math\\.random\\(\\)",
+            "java\\.time\\.\\w+\\.now\\(.*",
+            "java\\.util\\.(Date|Random|SplittableRandom)\\.<init>\\(\\)",
+            "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\(.*",
+            "java\\..*\\.parallel(Stream)?\\(\\)"));
+
+    @Test
+    void modulesDependOnlyOnEarlierModules() {
+        for (int index = 0; index < MODULES.size() - 1; index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(PREFIX + MODULES.get(index) + "..")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(MODULES.stream()
+                            .skip(index + 1)
+                            .map(module -> PREFIX + module + "..")
+                            .toArray(String[]::new))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void coreAndFederationUseNoIoOrThreadClasses() {
+        selectNoSimulatedClass()
+                .dependOnClassesThat(describe(
+                        "do I/O or run threads",
+                        (JavaClass type) ->
+                                IO_AND_THREAD_CLASSES.matcher(type.getName()).matches()))
+                .check(CLASSES);
+    }
+
+    @Test
+    void coreAndFederationReadNoClockAndStartNoThread() {
+        selectNoSimulatedClass()
+                .accessTargetWhere(describe(
+                        "the target reads a clock, is unseeded or uses other threads",
+                        (JavaAccess<?> access) -> CLOCK_AND_THREAD_METHODS
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .check(CLASSES);
+    }
+
+    private static ClassesShould selectNoSimulatedClass() {
+        return noClasses()
+                .that()
+                .resideInAnyPackage(PREFIX + "core..", PREFIX + "federation..")
+                .should();
+    }
+}
