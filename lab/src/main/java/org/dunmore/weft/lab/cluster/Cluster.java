@@ -65,7 +65,8 @@ public final class Cluster implements AutoCloseable {
         if (spec.useProxy) {
             network = new ProxyNetwork(spec.serverCount);
         } else if (spec.hosts.isEmpty()) {
-            network = new NamespaceNetwork(state.namespace, state.namespaceSlot, spec.sites, spec.links, spec.seed);
+            network = new NamespaceNetwork(
+                    state.namespace, state.namespaceSlot, spec.serverCount, spec.sites, spec.links, spec.seed);
         } else {
             network = new MultiHostNetwork(resolveHosts(spec), spec.hostIndex, spec.serverCount, spec::getHostIndexOf);
         }
@@ -168,6 +169,11 @@ public final class Cluster implements AutoCloseable {
         return files.getRootCertificateFile();
     }
 
+    /** Returns the TOML file of a server of this host. */
+    public Path getConfigFile(int index) {
+        return files.getConfigFile(index);
+    }
+
     /** Atomically replaces the last cut. With {@code oneWay}, drops only what a group sends to the groups after it. */
     public synchronized void cutGroups(List<? extends Set<Integer>> groups, boolean oneWay) throws IOException {
         state.cut = Flow.listBetween(groups, oneWay);
@@ -209,6 +215,11 @@ public final class Cluster implements AutoCloseable {
      */
     public long readCutBytes() throws IOException {
         return network.readCountedBytes();
+    }
+
+    /** Returns the federation IP bytes that each server of this host has sent and received, by index. */
+    public Map<Integer, Long> readFederationBytes() throws IOException {
+        return network.readServerBytes();
     }
 
     /** Sends SIGKILL and waits for the exits. */
@@ -326,10 +337,10 @@ public final class Cluster implements AutoCloseable {
     }
 
     private ResourceUsage readUsage(int index) {
-        ResourceUsage past = state.pastUsage.getOrDefault(index, new ResourceUsage(0, 0));
+        ResourceUsage past = state.pastUsage.getOrDefault(index, new ResourceUsage(0, 0, 0));
         return findRunningProcess(index)
                 .map(process -> past.combineWith(process.readUsage()))
-                .orElse(past);
+                .orElse(new ResourceUsage(0, past.peakRssMib(), past.cpuSeconds()));
     }
 
     /** Returns {@code running}, {@code paused}, {@code killed} or {@code crashed} for a server of this host. */

@@ -17,11 +17,11 @@ import picocli.CommandLine.Parameters;
 /** The {@code cluster} subcommands, which control a cluster that outlives each of them. */
 @Command(name = "cluster", description = "Run server processes on this machine and cut the network between them.")
 public final class ClusterCommand {
-    private interface Action {
+    interface Action {
         void run(Cluster cluster) throws IOException;
     }
 
-    private interface ServerAction {
+    interface ServerAction {
         void run(Cluster cluster, Set<Integer> indexes) throws IOException;
     }
 

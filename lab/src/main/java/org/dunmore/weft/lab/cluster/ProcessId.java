@@ -38,11 +38,13 @@ record ProcessId(long pid, long startTicks) {
         long ticks = readOwnStat()
                 .map(stat -> Long.parseLong(stat[USER_TICKS]) + Long.parseLong(stat[SYSTEM_TICKS]))
                 .orElse(0L);
-        long peakKib = readOwnStat()
-                .flatMap(_ -> readField(pid, "VmHWM"))
-                .map(value -> Long.parseLong(value.replace(" kB", "")))
-                .orElse(0L);
-        return new ResourceUsage(peakKib / 1024.0, ticks / TICKS_PER_SECOND);
+        return new ResourceUsage(readMebibytes("VmRSS"), readMebibytes("VmHWM"), ticks / TICKS_PER_SECOND);
+    }
+
+    private double readMebibytes(String field) {
+        return readField(pid, field)
+                .map(value -> Long.parseLong(value.replace(" kB", "")) / 1024.0)
+                .orElse(0.0);
     }
 
     /** Returns a value from {@code /proc/PID/status}. */

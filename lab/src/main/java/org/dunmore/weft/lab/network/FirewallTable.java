@@ -6,22 +6,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * An nftables table with a byte counter named {@code counted}.
+ * An nftables table with a byte counter named {@code counted}, and one for each server.
  *
  * @param commandPrefix selects the network namespace of the table
  */
 record FirewallTable(List<String> commandPrefix, String name) {
-    private static final Pattern BYTE_COUNT = Pattern.compile("bytes (\\d+)");
+    private static final Pattern CUT_COUNTER = Pattern.compile("counted \\{\\s*packets \\d+ bytes (\\d+)");
+    private static final Pattern SERVER_COUNTER = Pattern.compile("server_(\\d+) \\{\\s*packets \\d+ bytes (\\d+)");
 
     /** Defines base chains, among them an {@code input} chain. */
-    void create(String chains) throws IOException {
-        runScript("create table ip %1$s\ntable ip %1$s {\n%2$s}\n".formatted(name, chains));
+    void create(Set<Integer> serverIndexes, String chains) throws IOException {
+        String counters = serverIndexes.stream()
+                .map(index -> "counter server_" + index + " {}\n")
+                .collect(Collectors.joining());
+        runScript("create table ip %1$s\ntable ip %1$s {\n%2$s}\n".formatted(name, counters + chains));
     }
 
     /** Replaces the rules of the named chains, and zeroes the counter, in one transaction. */
@@ -48,13 +52,25 @@ record FirewallTable(List<String> commandPrefix, String name) {
         return serverIndexes.stream().map(formatElement::apply).collect(Collectors.joining(", ", "{ ", " }"));
     }
 
+    /** Returns a map from {@code formatKey} to each server's counter, for a {@code counter name} statement. */
+    static String formatCounterMap(Set<Integer> serverIndexes, IntFunction<String> formatKey) {
+        return "map " + formatSet(serverIndexes, index -> formatKey.apply(index) + " : \"server_" + index + "\"");
+    }
+
     long readCountedBytes() throws IOException {
-        String output = runScript("list counter ip %s counted\n".formatted(name));
-        Matcher matcher = BYTE_COUNT.matcher(output);
-        if (!matcher.find()) {
-            throw new IOException("nft printed no byte count: " + output);
-        }
-        return Long.parseLong(matcher.group(1));
+        return Long.parseLong(findCounters(CUT_COUNTER).getFirst().group(1));
+    }
+
+    Map<Integer, Long> readServerBytes() throws IOException {
+        return findCounters(SERVER_COUNTER).stream()
+                .collect(Collectors.toMap(
+                        match -> Integer.valueOf(match.group(1)), match -> Long.valueOf(match.group(2))));
+    }
+
+    private List<MatchResult> findCounters(Pattern pattern) throws IOException {
+        return pattern.matcher(runScript("list counters table ip " + name + "\n"))
+                .results()
+                .toList();
     }
 
     /** Deletes the table if it exists. */

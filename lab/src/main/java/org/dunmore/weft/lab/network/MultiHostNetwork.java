@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.network;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -21,6 +22,8 @@ public final class MultiHostNetwork implements Network {
     public static final int MAX_SERVERS_PER_HOST = 250;
 
     private static final int FIRST_FEDERATION_PORT = 10000;
+    private static final String FEDERATION_PORTS =
+            FIRST_FEDERATION_PORT + "-" + (FIRST_FEDERATION_PORT + MAX_SERVERS_PER_HOST - 1);
     private static final int FIRST_CLIENT_PORT = 12000;
     private static final int FIRST_ADMIN_PORT = 14000;
     private static final int FIRST_SOURCE_PORT = 32768;
@@ -55,22 +58,32 @@ public final class MultiHostNetwork implements Network {
     /** Creates the table. It replaces one that a run left behind when its host lost every process at once. */
     @Override
     public void configure() throws IOException {
-        String translations = IntStream.range(0, hostIndexes.length)
+        Set<Integer> indexes = IntStream.range(0, hostIndexes.length)
                 .filter(index -> hostIndexes[index] == hostIndex)
-                .mapToObj(index -> "meta skgid %d tcp dport %d-%d snat to %s:%s\n"
-                        .formatted(
-                                FIRST_GROUP_ID + index,
-                                FIRST_FEDERATION_PORT,
-                                FIRST_FEDERATION_PORT + MAX_SERVERS_PER_HOST - 1,
-                                getHost(index),
-                                formatSourcePorts(index)))
+                .boxed()
+                .collect(Collectors.toSet());
+        String translations = indexes.stream()
+                .map(index -> "meta skgid %d tcp dport %s snat to %s:%s\n"
+                        .formatted(FIRST_GROUP_ID + index, FEDERATION_PORTS, getHost(index), formatSourcePorts(index)))
                 .collect(Collectors.joining());
+        String countDialler = "ct reply proto-src " + FEDERATION_PORTS + " counter name ct reply proto-dst "
+                + FirewallTable.formatCounterMap(indexes, this::formatSourcePorts);
+        String countAcceptor = "counter name ct reply proto-src "
+                + FirewallTable.formatCounterMap(indexes, this::formatFederationPort);
         table.delete();
-        table.create("""
+        table.create(indexes, """
                 chain input { type filter hook input priority 0; }
-                chain postrouting { type nat hook postrouting priority 99;
-                %s}
-                """.formatted(translations));
+                chain translated { type nat hook postrouting priority 99;
+                %1$s}
+                chain received { type filter hook input priority 1;
+                ip daddr %2$s meta l4proto tcp ct direction reply %3$s
+                ip daddr %2$s meta l4proto tcp ct direction original %4$s
+                }
+                chain sent { type filter hook postrouting priority 101;
+                ip saddr %2$s meta l4proto tcp ct direction original %3$s
+                ip saddr %2$s meta l4proto tcp ct direction reply %4$s
+                }
+                """.formatted(translations, hostAddresses.get(hostIndex), countDialler, countAcceptor));
         setRules(List.of(), List.of());
     }
 
@@ -84,6 +97,10 @@ public final class MultiHostNetwork implements Network {
             first--;
         }
         return serverIndex - first;
+    }
+
+    private String formatFederationPort(int serverIndex) {
+        return Integer.toString(FIRST_FEDERATION_PORT + getIndexInHost(serverIndex));
     }
 
     private String formatSourcePorts(int serverIndex) {
@@ -125,13 +142,17 @@ public final class MultiHostNetwork implements Network {
                         FirewallTable.formatSet(
                                 dialled.sources(), index -> getHost(index) + " . " + formatSourcePorts(index)),
                         FirewallTable.formatSet(
-                                dialled.destinations(),
-                                index -> getHost(index) + " . " + (FIRST_FEDERATION_PORT + getIndexInHost(index))));
+                                dialled.destinations(), index -> getHost(index) + " . " + formatFederationPort(index)));
     }
 
     @Override
     public long readCountedBytes() throws IOException {
         return table.readCountedBytes();
+    }
+
+    @Override
+    public Map<Integer, Long> readServerBytes() throws IOException {
+        return table.readServerBytes();
     }
 
     @Override

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,16 +36,19 @@ public final class NamespaceNetwork implements Network {
 
     private final String name;
     private final int slot;
+    private final int serverCount;
     private final NavigableMap<String, Set<Integer>> sites;
     private final List<Link> links;
     private final long lossSeed;
     private final FirewallTable table;
 
     /** Refers to the namespace {@code name}, for which {@link #allocateSlot} returned {@code slot}. */
-    public NamespaceNetwork(String name, int slot, Map<String, Set<Integer>> sites, List<Link> links, long lossSeed) {
+    public NamespaceNetwork(
+            String name, int slot, int serverCount, Map<String, Set<Integer>> sites, List<Link> links, long lossSeed) {
         this.lossSeed = lossSeed;
         this.name = name;
         this.slot = slot;
+        this.serverCount = serverCount;
         this.sites = new TreeMap<>(sites);
         this.links = links;
         table = new FirewallTable(getEnterCommand(), "weft");
@@ -78,10 +83,13 @@ public final class NamespaceNetwork implements Network {
         configureVeth(List.of(), "weft" + slot, getVethAddress(1), getVethAddress(2));
         configureVeth(getEnterCommand(), "client", getVethAddress(2), getVethAddress(1));
         runIpBatch(getEnterCommand(), "link set lo up");
-        table.create("""
+        Set<Integer> indexes = IntStream.range(0, serverCount).boxed().collect(Collectors.toSet());
+        table.create(indexes, """
                 chain input { type filter hook input priority 0; }
                 chain output { type filter hook output priority 0; }
-                """);
+                chain received { type filter hook input priority 1; counter name ip daddr %1$s; }
+                chain sent { type filter hook output priority 1; counter name ip saddr %1$s; }
+                """.formatted(FirewallTable.formatCounterMap(indexes, this::getFederationHost)));
         setRules(List.of(), List.of());
         if (!links.isEmpty()) {
             startLinkEmulator();
@@ -191,6 +199,11 @@ public final class NamespaceNetwork implements Network {
     @Override
     public long readCountedBytes() throws IOException {
         return table.readCountedBytes();
+    }
+
+    @Override
+    public Map<Integer, Long> readServerBytes() throws IOException {
+        return table.readServerBytes();
     }
 
     @Override

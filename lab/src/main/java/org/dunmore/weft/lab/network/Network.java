@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.network;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Gives servers their addresses, and drops or counts the federation traffic between them. */
 public interface Network {
@@ -21,6 +22,9 @@ public interface Network {
 
     /** Returns the bytes of the counted flows that this host's servers received since {@link #setRules}. */
     long readCountedBytes() throws IOException;
+
+    /** Returns the federation bytes that each server of this host has sent and received, by index. */
+    Map<Integer, Long> readServerBytes() throws IOException;
 
     String describeMethod();
 

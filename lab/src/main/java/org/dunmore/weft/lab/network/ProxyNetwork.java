@@ -6,7 +6,9 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -30,6 +32,7 @@ public final class ProxyNetwork implements Network {
 
     private final int serverCount;
     private final ServerSocket firstListener;
+    private final Map<Integer, Long> serverBytes = new HashMap<>();
     private int slot;
     private List<Flow> dropped = List.of();
     private List<Flow> counted = List.of();
@@ -116,6 +119,8 @@ public final class ProxyNetwork implements Network {
         while (dropped.stream().anyMatch(matches)) {
             wait();
         }
+        serverBytes.merge(source, (long) byteCount, Long::sum);
+        serverBytes.merge(destination, (long) byteCount, Long::sum);
         if (counted.stream().anyMatch(matches)) {
             countedBytes += byteCount;
         }
@@ -143,6 +148,11 @@ public final class ProxyNetwork implements Network {
     @Override
     public synchronized long readCountedBytes() {
         return countedBytes;
+    }
+
+    @Override
+    public synchronized Map<Integer, Long> readServerBytes() {
+        return Map.copyOf(serverBytes);
     }
 
     @Override

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,15 +108,25 @@ class NetworkTest {
         checkReachability(isUncut);
 
         setRules(hosts, List.of(), cut);
+        Map<Integer, Long> earlierBytes = new HashMap<>();
+        for (Network host : hosts) {
+            earlierBytes.putAll(host.readServerBytes());
+        }
         for (int[] pair : new int[][] {{0, 1}, {2, 0}, {1, 2}, {0, 3}}) {
             assertThat(probes.get(pair[0]).timeTransfer(probes.get(pair[1]), TRANSFER_BYTES, PASS_TIMEOUT_MILLIS))
                     .isPositive();
         }
         long countedBytes = 0;
+        Map<Integer, Long> serverBytes = new HashMap<>();
         for (Network host : hosts) {
             countedBytes += host.readCountedBytes();
+            serverBytes.putAll(host.readServerBytes());
         }
         assertThat(countedBytes).isBetween(2L * TRANSFER_BYTES, 3L * TRANSFER_BYTES - 1);
+        assertThat(IntStream.range(0, 4)
+                        .mapToLong(index -> (serverBytes.get(index) - earlierBytes.get(index)) / TRANSFER_BYTES))
+                .as("transfers of each server")
+                .containsExactly(3L, 2L, 2L, 1L);
     }
 
     private void checkOneWayCut(List<Network> hosts) throws IOException {
@@ -146,7 +158,7 @@ class NetworkTest {
     private Network createNamespace(Map<String, Set<Integer>> sites, List<Link> links) throws IOException {
         assumeTrue(System.getProperty("user.name").equals("root"), "network namespaces need root");
         String name = "weft-test-" + UUID.randomUUID();
-        Network network = new NamespaceNetwork(name, NamespaceNetwork.allocateSlot(name), sites, links, 1);
+        Network network = new NamespaceNetwork(name, NamespaceNetwork.allocateSlot(name), 4, sites, links, 1);
         resources.push(network::destroy);
         network.configure();
         return network;
