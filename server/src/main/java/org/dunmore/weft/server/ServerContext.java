@@ -1,6 +1,7 @@
 package org.dunmore.weft.server;
 
 import io.netty.channel.EventLoop;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
@@ -13,6 +14,7 @@ public record ServerContext(
         String serverName,
         EventLoop eventLoop,
         KeyValueStore store,
+        RoomRegistry rooms,
         RoomGateway gateway,
         TimeSource time,
         CommitGate commitGate) {}

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.config;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a server's TOML file, with absolute paths. docs/operations.md describes each setting. */
@@ -85,6 +86,18 @@ public record ServerConfig(
 
     /** The {@code [admin]} table. */
     public record Admin(InetSocketAddress listen, Path tokenFile) {
+        private static final Pattern TOKEN_PATTERN = Pattern.compile("[!-~]{16,}");
+
+        /** Returns the bearer token of the admin API. */
+        public String readToken() {
+            String token = TextFiles.read(tokenFile, "admin.token_file").strip();
+            if (!TOKEN_PATTERN.matcher(token).matches()) {
+                throw new ConfigException(
+                        "admin.token_file " + tokenFile + " must hold 16 or more ASCII characters without spaces");
+            }
+            return token;
+        }
+
         private static Admin read(TomlTable table) {
             return new Admin(
                     table.getListenAddress("listen", "127.0.0.1:8009"), table.getPath("token_file", "admin.token"));

@@ -12,9 +12,9 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.dunmore.weft.server.config.ConfigException;
-import org.dunmore.weft.server.config.HostAndPort;
 
 /** Creates the event loop and its listening sockets. */
 public final class Sockets {
@@ -28,18 +28,13 @@ public final class Sockets {
 
     /** Closes all channels of {@code eventLoop} and returns when its thread has ended. */
     public static void stopEventLoop(EventLoop eventLoop) {
-        eventLoop
-                .shutdownGracefully(0, 5, java.util.concurrent.TimeUnit.SECONDS)
-                .awaitUninterruptibly();
+        eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    /**
-     * Binds {@code address} and passes each accepted channel to {@code initializer}. Call it outside the event loop.
-     *
-     * @throws ConfigException naming {@code settingName} if the address is unavailable
-     */
-    public static InetSocketAddress listen(
-            EventLoop eventLoop, String settingName, InetSocketAddress address, Consumer<Channel> initializer) {
+    /** Passes each channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
+    public static CompletableFuture<InetSocketAddress> listen(
+            EventLoop eventLoop, InetSocketAddress address, Consumer<Channel> initializer) {
+        CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory(EpollServerSocketChannel::new)
@@ -50,14 +45,14 @@ public final class Sockets {
                         initializer.accept(channel);
                     }
                 })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            throw new ConfigException(
-                    settingName + ": cannot listen on " + HostAndPort.format(address) + ": "
-                            + binding.cause().getMessage(),
-                    binding.cause());
-        }
-        return (InetSocketAddress) binding.channel().localAddress();
+                .bind(address);
+        binding.addListener(outcome -> {
+            if (outcome.isSuccess()) {
+                result.complete((InetSocketAddress) binding.channel().localAddress());
+            } else {
+                result.completeExceptionally(outcome.cause());
+            }
+        });
+        return result;
     }
 }

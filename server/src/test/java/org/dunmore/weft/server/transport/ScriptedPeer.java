@@ -41,7 +41,8 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
                 new FederationTls(new ServerIdentity(issuer.issue(name, key.getPublicKey(), 1), key), trustRoot);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         driver = new ProtocolDriver(this, eventLoop, tls, loopback, this, cause -> inputs.add("failed " + cause));
-        address = Sockets.listen(eventLoop, "listen", new InetSocketAddress(loopback, 0), driver::acceptChannel);
+        address = Sockets.listen(eventLoop, new InetSocketAddress(loopback, 0), driver::acceptChannel)
+                .join();
     }
 
     void emitEffects(Effect... newEffects) {

@@ -1,0 +1,93 @@
+package org.dunmore.weft.server;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running server. After a storage failure or an internal error, the state in the heap may differ from the disk.
+ * The server then discards its {@link ServerInstance} and builds a new one, exactly as a restart would.
+ */
+public final class Server implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final int REBUILD_DELAY_SECONDS = 2;
+
+    private final ServerSetup setup;
+    private final Thread supervisor = new Thread(this::superviseInstances, "weft-supervisor");
+    private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
+    private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+    private volatile ServerInstance instance;
+
+    private Server(ServerSetup setup) {
+        this.setup = setup;
+        instance = ServerInstance.open(setup);
+    }
+
+    /** Returns when the server serves. Throws {@link ConfigException} or {@link StorageException}. */
+    public static Server start(ServerConfig config, TimeSource time) {
+        Server server = new Server(ServerSetup.load(config, time));
+        server.supervisor.start();
+        return server;
+    }
+
+    /** Serves until the JVM shuts down, such as on SIGTERM. Throws if the server cannot continue. */
+    public void runUntilShutdown() {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        terminated.join();
+    }
+
+    /** Returns the bound addresses, which differ from the configured ones where the port is 0. */
+    public ListenAddresses getAddresses() {
+        return instance.getAddresses();
+    }
+
+    /** Closes all connections and makes all writes durable. */
+    @Override
+    public void close() {
+        stopRequested.complete(null);
+        terminated.exceptionally(_ -> null).join();
+    }
+
+    private void superviseInstances() {
+        try {
+            do {
+                CompletableFuture.anyOf(stopRequested, instance.getFailure()).join();
+                instance.close();
+            } while (!stopRequested.isDone() && rebuildInstance());
+            LOG.info("stopped");
+            terminated.complete(null);
+        } catch (RuntimeException | Error e) {
+            terminated.completeExceptionally(e);
+        }
+    }
+
+    /** Retries until the disk works again. Returns false if the server was stopped first. */
+    private boolean rebuildInstance() {
+        RuntimeException cause = instance.getFailure().join();
+        LOG.error("closed all connections; reloading from data_directory until that succeeds", cause);
+        while (true) {
+            try (var _ = new OutageResponder(setup, instance.getAddresses())) {
+                if (stopRequested
+                        .thenApply(_ -> true)
+                        .completeOnTimeout(false, REBUILD_DELAY_SECONDS, TimeUnit.SECONDS)
+                        .join()) {
+                    return false;
+                }
+            }
+            try {
+                instance = ServerInstance.open(setup);
+                return true;
+            } catch (StorageException e) {
+                if (!Objects.equals(e.getMessage(), cause.getMessage())) {
+                    LOG.error("{}", e.getMessage());
+                }
+                cause = e;
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package org.dunmore.weft.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.server.admin.AdminApi;
+import org.dunmore.weft.server.admin.AdminContext;
+import org.dunmore.weft.server.client.ClientApi;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.http.HttpLimits;
+import org.dunmore.weft.server.http.HttpServer;
+import org.dunmore.weft.server.http.Router;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.storage.StorageException;
+import org.dunmore.weft.server.transport.FederationTls;
+import org.dunmore.weft.server.transport.PollingGateway;
+import org.dunmore.weft.server.transport.ProtocolDriver;
+import org.dunmore.weft.server.transport.Sockets;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the database, the federation protocol and the HTTP APIs to one event loop. */
+final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+    private final ServerSetup setup;
+    private final Database database;
+    private final EventLoop eventLoop;
+    private final GroupCommitter committer;
+    private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+    private @Nullable ProtocolDriver driver;
+    private @Nullable ListenAddresses addresses;
+
+    private ServerInstance(ServerSetup setup) {
+        this.setup = setup;
+        database = new Database(setup.config().dataDirectory());
+        eventLoop = Sockets.createEventLoop();
+        committer = new GroupCommitter(database, eventLoop, this);
+    }
+
+    /** Loads the state from the data directory and starts to listen. */
+    static ServerInstance open(ServerSetup setup) {
+        ServerInstance instance = new ServerInstance(setup);
+        try {
+            instance.startListeners(CompletableFuture.supplyAsync(instance::loadComponents, instance.eventLoop)
+                    .join());
+            return instance;
+        } catch (RuntimeException e) {
+            instance.close();
+            throw e instanceof CompletionException && e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    ListenAddresses getAddresses() {
+        return requireNonNull(addresses);
+    }
+
+    /** Completes with the cause when this instance has stopped committing and must be replaced. */
+    CompletableFuture<RuntimeException> getFailure() {
+        return failure;
+    }
+
+    @Override
+    public void onWritten() {
+        if (driver != null) {
+            driver.requestPoll();
+        }
+    }
+
+    @Override
+    public void onAvailabilityChanged(boolean available) {
+        if (available) {
+            LOG.info("data_directory has free space again; accepting messages");
+        } else {
+            LOG.error(
+                    "data_directory has less than {} MiB free; refusing messages until twice that is free",
+                    GroupCommitter.RESERVE_BYTES >> 20);
+        }
+        if (driver != null) {
+            driver.setStorageAvailable(available);
+        }
+    }
+
+    @Override
+    public void onFailed(RuntimeException cause) {
+        failure.complete(cause);
+    }
+
+    @Override
+    public void close() {
+        Sockets.stopEventLoop(eventLoop);
+        try (database) {
+            committer.close();
+        } catch (StorageException e) {
+            LOG.warn("dropped writes that were never confirmed: {}", e.getMessage());
+        }
+    }
+
+    /** Runs on the event loop, as one task. */
+    private Components loadComponents() {
+        try {
+            return createComponents();
+        } catch (RuntimeException e) {
+            committer.abort(e);
+            throw e;
+        }
+    }
+
+    private Components createComponents() {
+        ServerConfig config = setup.config();
+        StandaloneNode node = new StandaloneNode(
+                new RoomRegistry(committer.getStore(), setup.identity(), setup.time()::getWallMillis));
+        ProtocolDriver newDriver = new ProtocolDriver(
+                node,
+                eventLoop,
+                new FederationTls(setup.identity(), setup.trustRoot()),
+                config.federation().listen().getAddress(),
+                committer,
+                committer::abort);
+        driver = newDriver;
+        newDriver.requestPoll();
+        if (!committer.isStorageAvailable()) {
+            onAvailabilityChanged(false);
+        }
+        ServerContext context = new ServerContext(
+                config,
+                setup.identity().certificate().name(),
+                eventLoop,
+                committer.getStore(),
+                node.getRooms(),
+                PollingGateway.wrapGateway(node, newDriver),
+                setup.time(),
+                committer);
+        ClientApi clientApi = new ClientApi(context);
+        HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
+        Router adminRouter = AdminApi.createRouter(new AdminContext(
+                setup, context, database, committer, newDriver.getCounters(), clientApi, clientServer));
+        return new Components(
+                newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
+    }
+
+    /** Binds the client API last: a server that answers clients has all its listeners. */
+    private void startListeners(Components components) {
+        ServerConfig config = setup.config();
+        InetSocketAddress federation = config.federation().listen();
+        InetSocketAddress admin = config.admin().listen();
+        InetSocketAddress client = config.client().listen();
+        InetSocketAddress boundFederation = awaitBinding(
+                "federation.listen",
+                federation,
+                Sockets.listen(eventLoop, federation, components.driver()::acceptChannel));
+        InetSocketAddress boundAdmin =
+                awaitBinding("admin.listen", admin, components.adminServer().bind(admin, null));
+        InetSocketAddress boundClient =
+                awaitBinding("client.listen", client, components.clientServer().bind(client, setup.clientTls()));
+        addresses = new ListenAddresses(boundFederation, boundClient, boundAdmin);
+        LOG.info(
+                "serving as {}: federation on {}, clients on {}, admin API on {}",
+                setup.identity().certificate().name(),
+                HostAndPort.format(boundFederation),
+                HostAndPort.format(boundClient),
+                HostAndPort.format(boundAdmin));
+    }
+
+    private static InetSocketAddress awaitBinding(
+            String settingName, InetSocketAddress address, CompletableFuture<InetSocketAddress> binding) {
+        try {
+            return binding.join();
+        } catch (CompletionException e) {
+            String reason = requireNonNull(e.getCause()).getMessage();
+            throw new ConfigException(
+                    settingName + ": cannot listen on " + HostAndPort.format(address) + ": " + reason, e);
+        }
+    }
+
+    private record Components(ProtocolDriver driver, HttpServer clientServer, HttpServer adminServer) {}
+}

@@ -1,0 +1,55 @@
+package org.dunmore.weft.server;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import javax.net.ssl.SSLException;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.PemFiles;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's configuration and the content of the files that it names. It is read once and outlives rebuilds.
+ *
+ * @param rootCertificate X.509 DER
+ * @param clientTls null for plain HTTP
+ */
+public record ServerSetup(
+        ServerConfig config,
+        TimeSource time,
+        byte[] rootCertificate,
+        TrustRoot trustRoot,
+        ServerIdentity identity,
+        String adminToken,
+        @Nullable SslContext clientTls) {
+
+    /** Throws {@link ConfigException}. */
+    public static ServerSetup load(ServerConfig config, TimeSource time) {
+        TrustRoot trustRoot = PemFiles.readTrustRoot(config);
+        return new ServerSetup(
+                config,
+                time,
+                PemFiles.read(config.rootCertificateFile(), "root_certificate_file", PemFiles.CERTIFICATE, der -> der),
+                trustRoot,
+                PemFiles.readIdentity(config, trustRoot),
+                config.admin().readToken(),
+                createClientTls(config.client().tls()));
+    }
+
+    private static @Nullable SslContext createClientTls(ServerConfig.@Nullable ClientTls files) {
+        if (files == null) {
+            return null;
+        }
+        try {
+            return SslContextBuilder.forServer(
+                            files.certificateFile().toFile(), files.keyFile().toFile())
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new ConfigException("client.tls_certificate_file or client.tls_key_file: " + e.getMessage(), e);
+        }
+    }
+}

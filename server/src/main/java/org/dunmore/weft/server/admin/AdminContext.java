@@ -1,0 +1,19 @@
+package org.dunmore.weft.server.admin;
+
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.ServerSetup;
+import org.dunmore.weft.server.client.ClientApi;
+import org.dunmore.weft.server.http.HttpServer;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.transport.TransportCounters;
+
+/** The parts of a running server that the admin API reads or controls. */
+public record AdminContext(
+        ServerSetup setup,
+        ServerContext server,
+        Database database,
+        GroupCommitter committer,
+        TransportCounters transport,
+        ClientApi clientApi,
+        HttpServer clientServer) {}

@@ -1,0 +1,88 @@
+package org.dunmore.weft.server.admin;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.transport.TransportCounters;
+
+/** One scrape. It reads the server's own counters, so the Prometheus library costs nothing until the first scrape. */
+final class Metrics {
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+    Metrics(AdminContext context) {
+        List<Room> rooms = context.server().rooms().getRooms();
+        addGauge("rooms", "Rooms with stored events", rooms.size());
+        addGauge(
+                "events",
+                "Stored events",
+                rooms.stream().mapToLong(Room::getLength).sum());
+        addGauge(
+                "tips",
+                "Events that no stored event cites",
+                rooms.stream()
+                        .mapToLong(room -> room.getChains().getTips().size())
+                        .sum());
+        addGauge(
+                "client_connections",
+                "Open client API connections",
+                context.clientServer().getConnectionCount());
+
+        GroupCommitter committer = context.committer();
+        addGauge("storage_available", "0 while a full disk refuses messages", committer.isStorageAvailable() ? 1 : 0);
+        addGauge(
+                "disk_free_bytes",
+                "Free space for the data directory",
+                context.database().getFreeBytes());
+        addCounter("commits", "Batches written to the database", committer.getCommitCount());
+        addCounter("commit_seconds", "Time spent writing and syncing batches", committer.getCommitNanos() / 1e9);
+
+        TransportCounters transport = context.transport();
+        addCounter("federation_dials", "Outbound TCP connection attempts, probes included", transport.dialCount);
+        addCounter("federation_handshakes", "Completed TLS handshakes", transport.handshakeCount);
+        addCounter("federation_failed_handshakes", "Failed TLS handshakes", transport.failedHandshakeCount);
+        addCounter("federation_sent_bytes", "Frame bytes sent", transport.sentBytes);
+        addCounter("federation_received_bytes", "Frame bytes received", transport.receivedBytes);
+
+        Runtime runtime = Runtime.getRuntime();
+        addGauge("heap_used_bytes", "Java heap in use, garbage included", runtime.totalMemory() - runtime.freeMemory());
+    }
+
+    Response renderResponse() {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(body, snapshots.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+    }
+
+    private void addGauge(String name, String help, long value) {
+        snapshots.metricSnapshot(GaugeSnapshot.builder()
+                .name("weft_" + name)
+                .help(help)
+                .dataPoint(
+                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .build());
+    }
+
+    private void addCounter(String name, String help, Number value) {
+        snapshots.metricSnapshot(CounterSnapshot.builder()
+                .name("weft_" + name)
+                .help(help)
+                .dataPoint(CounterDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
+                .build());
+    }
+}
