@@ -31,7 +31,21 @@ public enum Table {
     HANDED_OVER_ROOMS(0x44),
 
     // Client API: 0x50-0x7F
-    ACCOUNTS(0x50);
+    ACCOUNTS(0x50),
+    DEVICES(0x51),
+    ACCESS_TOKENS(0x52),
+    REGISTRATION_TOKENS(0x53),
+    COUNTERS(0x54),
+    TRANSACTIONS(0x55),
+    EVENT_TRANSACTIONS(0x56),
+    FORGOTTEN_ROOMS(0x57),
+    PROFILES(0x58),
+    ALIASES(0x59),
+    ROOM_ALIASES(0x5A),
+    PUBLISHED_ROOMS(0x5B),
+    FILTERS(0x5C),
+    ACCOUNT_DATA(0x5D),
+    RECEIPTS(0x5E);
 
     private final int prefix;
 

@@ -1,20 +1,67 @@
 package org.dunmore.weft.server.client;
 
-import java.util.List;
-import java.util.Map;
 import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.Devices;
+import org.dunmore.weft.server.client.account.LoginEndpoints;
+import org.dunmore.weft.server.client.account.RegistrationEndpoints;
+import org.dunmore.weft.server.client.account.RegistrationTokens;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.room.Aliases;
+import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
+import org.dunmore.weft.server.client.room.MembershipEndpoints;
+import org.dunmore.weft.server.client.room.Memberships;
+import org.dunmore.weft.server.client.room.Profiles;
+import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.client.room.RoomDirectory;
+import org.dunmore.weft.server.client.room.SendEndpoints;
+import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.http.Router;
 
 /** The Matrix client-server API of one server. Create and use it on the event loop. */
 public final class ClientApi {
     private final Router router = new Router();
+    private final Accounts accounts;
+    private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
-        router.add("GET", "/_matrix/client/versions", _ -> Response.json(Map.of("versions", List.of("v1.1"))));
+        router.setExceptionMapper(ClientErrors::mapException);
+        router.addAlias(SessionRouter.PREFIX, "r0");
+        Devices devices = new Devices(context);
+        SessionRouter routes = new SessionRouter(context, router, devices);
+        CapabilityEndpoints.addRoutes(context, routes);
+
+        accounts = new Accounts(context, devices);
+        registrationTokens = new RegistrationTokens(context);
+        new RegistrationEndpoints(context, accounts, devices, registrationTokens).addRoutes(router);
+        new LoginEndpoints(context, accounts, devices).addRoutes(routes);
+
+        RoomAccess rooms = new RoomAccess(context);
+        RemoteQueries queries = new RemoteQueries(context);
+        Profiles profiles = new Profiles(context, rooms, accounts, queries);
+        Aliases aliases = new Aliases(context, rooms, queries);
+        RoomDirectory directory = new RoomDirectory(context, queries);
+        Memberships memberships = new Memberships(context, rooms, accounts, profiles);
+        Transactions transactions = new Transactions(context.store());
+        profiles.addRoutes(routes);
+        aliases.addRoutes(routes);
+        directory.addRoutes(routes);
+        new CreateRoomEndpoint(context, memberships, aliases, directory).addRoutes(routes);
+        new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
+        new SendEndpoints(routes, rooms, transactions, memberships, aliases).addRoutes();
     }
 
     public Router getRouter() {
         return router;
+    }
+
+    public Accounts getAccounts() {
+        return accounts;
+    }
+
+    public RegistrationTokens getRegistrationTokens() {
+        return registrationTokens;
     }
 }

@@ -31,7 +31,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A response up to this size fits in a socket buffer, so it is sent even above the limit on buffered bytes. */
     private static final int SMALL_RESPONSE_BYTES = 16 << 10;
     /** Charged for a request that waits behind another, in addition to its body: the largest head. */
-    private static final int PIPELINED_HEAD_BYTES = 16 << 10;
+    private static final int PIPELINED_HEAD_BYTES = 40 << 10;
 
     private static final long BUSY_RETRY_MILLIS = 1000;
 

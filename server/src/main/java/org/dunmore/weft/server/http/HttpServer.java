@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener whose connections and handlers all run on one epoll event loop. */
 public final class HttpServer {
-    /** Allows an inline filter in the query of {@code /sync}. */
-    private static final int MAX_REQUEST_LINE_BYTES = 8192;
+    /** A sync token takes about 12 characters for each joined room. */
+    private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
 
     private static final int MAX_HEADER_BYTES = 8192;
     private static final int ACCEPT_BACKLOG = 4096;

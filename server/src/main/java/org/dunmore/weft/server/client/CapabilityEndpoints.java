@@ -1,0 +1,95 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.http.Router;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Tells clients what this server offers, and that attachments, encryption and push are not part of it. */
+final class CapabilityEndpoints {
+    private static final int LATEST_MINOR_VERSION = 12;
+    private static final String CAPABILITIES = """
+            {"capabilities":{"m.room_versions":{"default":"12","available":{"12":"stable"}},
+            "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
+            "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
+            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""";
+    private static final String PUSH_RULES = """
+            {"global":{"override":[],"content":[],"room":[],"sender":[],"underride":[]}}""";
+    private static final String NO_DEVICE_KEYS = """
+            {"device_keys":{},"failures":{}}""";
+    private static final String NO_UPLOADS = """
+            {"m.upload.size":0}""";
+    private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:\\[\\]_-]{1,255}");
+
+    private CapabilityEndpoints() {}
+
+    static void addRoutes(ServerContext context, SessionRouter routes) {
+        Router router = routes.getRouter();
+        ObjectNode versions = JsonFields.createObject();
+        var versionNames = versions.putArray("versions").add("r0.6.1");
+        IntStream.rangeClosed(1, LATEST_MINOR_VERSION).forEach(minor -> versionNames.add("v1." + minor));
+        versions.putObject("unstable_features");
+        router.add("GET", "/_matrix/client/versions", _ -> Response.json(versions));
+        router.add("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
+        routes.add("GET", "/capabilities", (_, _) -> createResponse(CAPABILITIES));
+
+        routes.add("GET", "/pushrules/", (_, _) -> createResponse(PUSH_RULES));
+        routes.add("GET", "/pushers", (_, _) -> Response.json(Map.of("pushers", List.of())));
+        routes.add("POST", "/pushers/set", (_, _) -> refuseFeature("push notifications"));
+
+        // Clients cannot finish a login without these. Keys are discarded, so no device appears to support encryption.
+        routes.add("POST", "/keys/upload", (request, _) -> acknowledgeKeys(JsonFields.parseBody(request)));
+        routes.add("POST", "/keys/query", (_, _) -> createResponse(NO_DEVICE_KEYS));
+        routes.add("GET", "/room_keys/version", (_, _) -> {
+            throw MatrixException.notFound("this server does not offer key backups");
+        });
+
+        router.add("GET", "/_matrix/client/v1/media/config", _ -> createResponse(NO_UPLOADS));
+        router.add("GET", "/_matrix/media/v3/config", _ -> createResponse(NO_UPLOADS));
+        router.add("POST", "/_matrix/media/v3/upload", _ -> refuseFeature("attachments"));
+        router.addAlias("/_matrix/media/v3", "r0");
+    }
+
+    private static Response getDiscoveryInformation(ServerContext context, Request request) {
+        String host = request.findHeader("host");
+        if (host == null || !HOST_PATTERN.matcher(host).matches()) {
+            throw MatrixException.invalidParameter("the Host header is missing or malformed");
+        }
+        boolean isSecure =
+                context.config().client().tls() != null || "https".equals(request.findHeader("x-forwarded-proto"));
+        ObjectNode information = JsonFields.createObject();
+        information.putObject("m.homeserver").put("base_url", (isSecure ? "https://" : "http://") + host);
+        information.putObject("io.element.e2ee").put("default", false).put("force_disable", true);
+        return Response.json(information);
+    }
+
+    /** Reports the number of uploaded keys, because a client that reads a count of 0 uploads again at once. */
+    private static Response acknowledgeKeys(JsonFields body) {
+        ObjectNode response = JsonFields.createObject();
+        response.putObject("one_time_key_counts")
+                .put("curve25519", 0)
+                .put(
+                        "signed_curve25519",
+                        body.getObjectOrEmpty("one_time_keys").object().size());
+        return Response.json(response);
+    }
+
+    private static Response refuseFeature(String feature) {
+        return MatrixException.forbidden("this server does not offer " + feature)
+                .toResponse();
+    }
+
+    private static Response createResponse(String json) {
+        return Response.json(json.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,137 @@
+package org.dunmore.weft.server.client.account;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The users of this server and their passwords. Failures are {@link MatrixException}s. */
+public final class Accounts {
+    private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
+
+    private final ServerContext context;
+    private final Devices devices;
+    private final JsonTable accounts;
+    private final PasswordHasher hasher;
+
+    public Accounts(ServerContext context, Devices devices) {
+        this.context = context;
+        this.devices = devices;
+        accounts = new JsonTable(context.store(), Table.ACCOUNTS);
+        hasher = new PasswordHasher(context.eventLoop());
+    }
+
+    /** Creates an account for the operator, even one that stored history names, and returns the user ID. */
+    public CompletableFuture<String> createUser(String localpart, String password) {
+        String userId = toUserId(localpart);
+        requireUnused(userId);
+        return hashPassword(password).thenApply(passwordHash -> {
+            insertUser(userId, passwordHash);
+            return userId;
+        });
+    }
+
+    /** Sets a password for the operator, and logs out all devices of the user. */
+    public CompletableFuture<Void> resetPassword(String localpart, String password) {
+        String userId = toUserId(localpart);
+        if (!hasUser(userId)) {
+            throw MatrixException.notFound("user " + userId + " does not exist");
+        }
+        return setPassword(userId, password).thenRun(() -> devices.deleteAllDevices(userId, null));
+    }
+
+    public List<String> listUserIds() {
+        return accounts.list().stream()
+                .map(account -> account.get("user_id").stringValue())
+                .sorted()
+                .toList();
+    }
+
+    public boolean hasUser(String userId) {
+        return accounts.contains(userId);
+    }
+
+    String toUserId(String localpart) {
+        String lowerCase = localpart.toLowerCase(Locale.ROOT);
+        String userId = "@" + lowerCase + ":" + context.serverName();
+        if (!LOCALPART.matcher(lowerCase).matches() || !Identifiers.isUserId(userId)) {
+            throw new MatrixException(
+                    400,
+                    "M_INVALID_USERNAME",
+                    "username must consist of a-z, 0-9 and ._=/+-, and the user ID must not exceed 255 bytes");
+        }
+        return userId;
+    }
+
+    /** Refuses a user ID that has an account, or whose rooms and rights a new account would inherit. */
+    void requireRegistrable(String userId) {
+        requireUnused(userId);
+        if (!context.gateway().getInvites(userId).isEmpty()
+                || context.rooms().getRooms().stream().anyMatch(room -> namesUser(room, userId))) {
+            throw new MatrixException(
+                    400, "M_USER_IN_USE", "stored history names " + userId + ", so only the operator can create it");
+        }
+    }
+
+    CompletableFuture<ObjectNode> hashPassword(String password) {
+        return hasher.hashPassword(password);
+    }
+
+    /** Creates an account. Nobody can log in to it again if {@code passwordHash} is null. */
+    void insertUser(String userId, @Nullable ObjectNode passwordHash) {
+        requireUnused(userId);
+        storeAccount(userId, passwordHash);
+    }
+
+    CompletableFuture<Void> setPassword(String userId, String password) {
+        return hashPassword(password).thenAccept(passwordHash -> storeAccount(userId, passwordHash));
+    }
+
+    CompletableFuture<Boolean> verifyPassword(String userId, String password) {
+        JsonNode passwordHash = findPasswordHash(userId);
+        if (passwordHash == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        // The password may be reset while the hash is computed.
+        return hasher.verifyPassword(password, passwordHash)
+                .thenApply(matches -> matches && passwordHash.equals(findPasswordHash(userId)));
+    }
+
+    private @Nullable JsonNode findPasswordHash(String userId) {
+        ObjectNode account = accounts.find(userId);
+        return account == null ? null : account.get("argon2id");
+    }
+
+    private void storeAccount(String userId, @Nullable ObjectNode passwordHash) {
+        ClientErrors.requireStorage(context);
+        ObjectNode account = JsonFields.createObject().put("user_id", userId);
+        accounts.put(passwordHash == null ? account : account.set("argon2id", passwordHash), userId);
+    }
+
+    private void requireUnused(String userId) {
+        if (hasUser(userId)) {
+            throw new MatrixException(400, "M_USER_IN_USE", "user " + userId + " already exists");
+        }
+    }
+
+    private static boolean namesUser(Room room, String userId) {
+        RoomState state = room.getCurrentState();
+        PowerLevels levels = state.getPowerLevels();
+        return state.getMembership(userId) != Membership.NONE
+                || levels.getUserLevel(userId) != levels.getDefaultUserLevel();
+    }
+}

@@ -1,0 +1,171 @@
+package org.dunmore.weft.server.client.account;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.RateLimiter;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Login, logout, password changes and device management. */
+public final class LoginEndpoints {
+    private static final String PASSWORD_TYPE = "m.login.password";
+    private static final String WRONG_PASSWORD = "the user or the password is wrong";
+    /** Generous, because all clients behind a NAT or a reverse proxy share one address. */
+    private static final int ADDRESS_BURST_COUNT = 60;
+
+    private static final long ADDRESS_INTERVAL_MILLIS = 500;
+    private static final int FAILURE_BURST_COUNT = 10;
+    private static final long FAILURE_INTERVAL_MILLIS = 20_000;
+
+    private final ServerContext context;
+    private final Accounts accounts;
+    private final Devices devices;
+    private final RateLimiter addressLimiter;
+    private final RateLimiter failureLimiter;
+
+    public LoginEndpoints(ServerContext context, Accounts accounts, Devices devices) {
+        this.context = context;
+        this.accounts = accounts;
+        this.devices = devices;
+        addressLimiter =
+                new RateLimiter(context, "logins from this address", ADDRESS_BURST_COUNT, ADDRESS_INTERVAL_MILLIS);
+        failureLimiter =
+                new RateLimiter(context, "failed logins for this user", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        routes.getRouter().add("GET", SessionRouter.PREFIX + "/login", _ -> {
+            ObjectNode response = JsonFields.createObject();
+            response.putArray("flows").addObject().put("type", PASSWORD_TYPE);
+            return Response.json(response);
+        });
+        routes.getRouter().addAsync("POST", SessionRouter.PREFIX + "/login", this::logIn);
+        routes.add(
+                "GET",
+                "/account/whoami",
+                (_, session) -> Response.json(JsonFields.createObject()
+                        .put("user_id", session.userId())
+                        .put("device_id", session.deviceId())));
+        routes.addAsyncWrite("POST", "/account/password", this::changePassword);
+        routes.addWrite("POST", "/logout", (_, session) -> {
+            devices.deleteDevice(session.userId(), session.deviceId());
+            return Response.EMPTY_OBJECT;
+        });
+        routes.addWrite("POST", "/logout/all", (_, session) -> {
+            devices.deleteAllDevices(session.userId(), null);
+            return Response.EMPTY_OBJECT;
+        });
+        addDeviceRoutes(routes);
+    }
+
+    private void addDeviceRoutes(SessionRouter routes) {
+        routes.add(
+                "GET",
+                "/devices",
+                (_, session) -> Response.json(Map.of("devices", devices.listDevices(session.userId()))));
+        routes.add(
+                "GET",
+                "/devices/{deviceId}",
+                (request, session) ->
+                        Response.json(devices.getDevice(session.userId(), request.getPathParameter("deviceId"))));
+        routes.addWrite("PUT", "/devices/{deviceId}", this::renameDevice);
+        routes.addAsyncWrite(
+                "DELETE",
+                "/devices/{deviceId}",
+                (request, session) -> deleteDevices(
+                        JsonFields.parseOptionalBody(request), session, List.of(request.getPathParameter("deviceId"))));
+        routes.addAsyncWrite("POST", "/delete_devices", (request, session) -> {
+            JsonFields body = JsonFields.parseBody(request);
+            return deleteDevices(body, session, body.getStrings("devices"));
+        });
+    }
+
+    private CompletableFuture<Response> logIn(Request request) {
+        addressLimiter.acquirePermit(request.getRemoteAddress().getHostAddress());
+        JsonFields body = JsonFields.parseBody(request);
+        if (!body.getString("type").equals(PASSWORD_TYPE)) {
+            throw new MatrixException(400, "M_UNKNOWN", "type must be " + PASSWORD_TYPE);
+        }
+        String userId = parseUserId(body);
+        Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
+        return verifyPassword(userId, body).thenApply(matches -> {
+            if (!matches) {
+                throw MatrixException.forbidden(WRONG_PASSWORD);
+            }
+            ClientErrors.requireStorage(context);
+            return Response.json(devices.logIn(userId, device));
+        });
+    }
+
+    private String parseUserId(JsonFields body) {
+        JsonFields identifier = body.findObject("identifier");
+        if (identifier != null && !identifier.getString("type").equals("m.id.user")) {
+            throw new MatrixException(400, "M_UNKNOWN", "identifier.type must be m.id.user");
+        }
+        String user = (identifier != null ? identifier : body).getString("user");
+        JsonFields.requireMaxBytes("user", user, Identifiers.MAX_BYTES);
+        return (user.startsWith("@") ? user : "@" + user + ":" + context.serverName()).toLowerCase(Locale.ROOT);
+    }
+
+    private CompletableFuture<Boolean> verifyPassword(String userId, JsonFields credentials) {
+        String password = credentials.getString("password");
+        failureLimiter.acquirePermit(userId);
+        return accounts.verifyPassword(userId, password).thenApply(matches -> {
+            if (matches) {
+                failureLimiter.releasePermit(userId);
+            }
+            return matches;
+        });
+    }
+
+    private CompletableFuture<Response> changePassword(Request request, Session session) {
+        JsonFields body = JsonFields.parseBody(request);
+        String newPassword = body.getString("new_password");
+        boolean logsOutDevices = body.getBoolean("logout_devices", true);
+        return runAfterPasswordCheck(
+                body,
+                session,
+                () -> accounts.setPassword(session.userId(), newPassword).thenRun(() -> {
+                    if (logsOutDevices) {
+                        devices.deleteAllDevices(session.userId(), session.deviceId());
+                    }
+                }));
+    }
+
+    private Response renameDevice(Request request, Session session) {
+        String displayName = JsonFields.parseBody(request).findString("display_name", Identifiers.MAX_BYTES);
+        if (displayName != null) {
+            devices.renameDevice(session.userId(), request.getPathParameter("deviceId"), displayName);
+        }
+        return Response.EMPTY_OBJECT;
+    }
+
+    private CompletableFuture<Response> deleteDevices(JsonFields body, Session session, List<String> deviceIds) {
+        return runAfterPasswordCheck(body, session, () -> {
+            deviceIds.forEach(deviceId -> devices.deleteDevice(session.userId(), deviceId));
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<Response> runAfterPasswordCheck(
+            JsonFields body, Session session, Supplier<CompletableFuture<Void>> action) {
+        JsonFields auth = body.getObjectOrEmpty("auth");
+        if (!PASSWORD_TYPE.equals(auth.findString("type"))) {
+            return CompletableFuture.completedFuture(InteractiveAuth.requestStage(PASSWORD_TYPE));
+        }
+        return verifyPassword(session.userId(), auth)
+                .thenCompose(matches -> matches
+                        ? action.get().thenApply(_ -> Response.EMPTY_OBJECT)
+                        : CompletableFuture.completedFuture(
+                                InteractiveAuth.refuseAttempt(PASSWORD_TYPE, WRONG_PASSWORD)));
+    }
+}

@@ -1,0 +1,87 @@
+package org.dunmore.weft.server.client.account;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
+import org.bouncycastle.crypto.params.Argon2Parameters;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Argon2id on one background thread, so that one hash at a time takes memory. Futures complete on the event loop. */
+final class PasswordHasher {
+    static final int MAX_PASSWORD_BYTES = 512;
+
+    /** With 5 iterations, the smallest of OWASP's equivalent settings. A stored hash names its own settings. */
+    private static final int MEMORY_KIB = 7 << 10;
+
+    private static final int ITERATIONS = 5;
+    private static final int SALT_BYTES = 16;
+    private static final int HASH_BYTES = 32;
+    private static final int MAX_QUEUED_HASHES = 256;
+    private static final long BUSY_RETRY_MILLIS = 2000;
+
+    private final Executor eventLoop;
+    /** The thread exits when idle, so this object needs no shutdown. */
+    private final Executor worker = new ThreadPoolExecutor(
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_HASHES),
+            Thread.ofPlatform().name("argon2").daemon().factory());
+
+    PasswordHasher(Executor eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    /** Returns the settings, salt and hash to store. */
+    CompletableFuture<ObjectNode> hashPassword(String password) {
+        if (password.isEmpty()) {
+            throw new MatrixException(400, "M_WEAK_PASSWORD", "password must not be empty");
+        }
+        ObjectNode settings = JsonFields.createObject()
+                .put("memory_kib", MEMORY_KIB)
+                .put("iterations", ITERATIONS)
+                .put("salt", Secrets.createBytes(SALT_BYTES));
+        return submitHash(password, settings).thenApply(hash -> settings.put("hash", hash));
+    }
+
+    CompletableFuture<Boolean> verifyPassword(String password, JsonNode storedHash) {
+        return submitHash(password, storedHash)
+                .thenApply(hash ->
+                        MessageDigest.isEqual(hash, storedHash.get("hash").binaryValue()));
+    }
+
+    private CompletableFuture<byte[]> submitHash(String password, JsonNode settings) {
+        JsonFields.requireMaxBytes("password", password, MAX_PASSWORD_BYTES);
+        try {
+            return CompletableFuture.supplyAsync(() -> computeHash(password, settings), worker)
+                    .whenCompleteAsync((_, _) -> {}, eventLoop);
+        } catch (RejectedExecutionException e) {
+            throw MatrixException.limitExceeded("too many password checks are waiting", BUSY_RETRY_MILLIS);
+        }
+    }
+
+    private static byte[] computeHash(String password, JsonNode settings) {
+        Argon2BytesGenerator generator = new Argon2BytesGenerator();
+        generator.init(new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
+                .withVersion(Argon2Parameters.ARGON2_VERSION_13)
+                .withMemoryAsKB(settings.get("memory_kib").intValue())
+                .withIterations(settings.get("iterations").intValue())
+                .withParallelism(1)
+                .withSalt(settings.get("salt").binaryValue())
+                .build());
+        byte[] hash = new byte[HASH_BYTES];
+        generator.generateBytes(password.getBytes(UTF_8), hash);
+        return hash;
+    }
+}

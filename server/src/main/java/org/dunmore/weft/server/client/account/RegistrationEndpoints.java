@@ -1,0 +1,102 @@
+package org.dunmore.weft.server.client.account;
+
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.RateLimiter;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.http.Router;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Creation of accounts by clients, as the setting {@code client.registration} permits. */
+public final class RegistrationEndpoints {
+    private static final String DUMMY_STAGE = "m.login.dummy";
+    private static final String TOKEN_STAGE = "m.login.registration_token";
+    private static final String INVALID_TOKEN = "the registration token is unknown, expired or used up";
+    private static final int BURST_COUNT = 60;
+    private static final long INTERVAL_MILLIS = 2000;
+
+    private final ServerContext context;
+    private final Accounts accounts;
+    private final Devices devices;
+    private final RegistrationTokens tokens;
+    private final RateLimiter addressLimiter;
+
+    public RegistrationEndpoints(ServerContext context, Accounts accounts, Devices devices, RegistrationTokens tokens) {
+        this.context = context;
+        this.accounts = accounts;
+        this.devices = devices;
+        this.tokens = tokens;
+        addressLimiter =
+                new RateLimiter(context, "registration requests from this address", BURST_COUNT, INTERVAL_MILLIS);
+    }
+
+    public void addRoutes(Router router) {
+        router.addAsync("POST", SessionRouter.PREFIX + "/register", this::registerUser);
+        router.add("GET", SessionRouter.PREFIX + "/register/available", request -> {
+            admitRequest(request);
+            accounts.requireRegistrable(accounts.toUserId(request.getQueryParameter("username")));
+            return Response.json(JsonFields.createObject().put("available", true));
+        });
+        router.add("GET", "/_matrix/client/v1/register/" + TOKEN_STAGE + "/validity", request -> {
+            admitRequest(request);
+            boolean valid = tokens.isValid(request.getQueryParameter("token"));
+            return Response.json(JsonFields.createObject().put("valid", valid));
+        });
+    }
+
+    private CompletableFuture<Response> registerUser(Request request) {
+        admitRequest(request);
+        if ("guest".equals(request.findQueryParameter("kind"))) {
+            throw MatrixException.forbidden("this server has no guest accounts");
+        }
+        JsonFields body = JsonFields.parseBody(request);
+        String userId = accounts.toUserId(body.getString("username", Secrets.createToken(8)));
+        accounts.requireRegistrable(userId);
+        boolean isOpen = context.config().client().registration() == ServerConfig.Registration.OPEN;
+        String stage = isOpen ? DUMMY_STAGE : TOKEN_STAGE;
+        JsonFields auth = body.getObjectOrEmpty("auth");
+        if (!stage.equals(auth.findString("type"))) {
+            return CompletableFuture.completedFuture(InteractiveAuth.requestStage(stage));
+        }
+        String token = isOpen ? null : auth.getString("token");
+        if (token != null && !tokens.isValid(token)) {
+            return CompletableFuture.completedFuture(InteractiveAuth.refuseAttempt(stage, INVALID_TOKEN));
+        }
+        String password = isOpen ? body.findString("password") : body.getString("password");
+        Devices.DeviceOptions device =
+                body.getBoolean("inhibit_login", false) ? null : Devices.DeviceOptions.parse(body);
+        return password == null
+                ? CompletableFuture.completedFuture(finishRegistration(userId, null, token, device))
+                : accounts.hashPassword(password).thenApply(hash -> finishRegistration(userId, hash, token, device));
+    }
+
+    /** Repeats the checks, because other requests ran while the password was hashed. */
+    private Response finishRegistration(
+            String userId,
+            @Nullable ObjectNode passwordHash,
+            @Nullable String token,
+            Devices.@Nullable DeviceOptions device) {
+        accounts.requireRegistrable(userId);
+        if (token != null && !tokens.isValid(token)) {
+            return InteractiveAuth.refuseAttempt(TOKEN_STAGE, INVALID_TOKEN);
+        }
+        accounts.insertUser(userId, passwordHash);
+        if (token != null) {
+            tokens.consumeToken(token);
+        }
+        return Response.json(
+                device == null ? JsonFields.createObject().put("user_id", userId) : devices.logIn(userId, device));
+    }
+
+    private void admitRequest(Request request) {
+        if (context.config().client().registration() == ServerConfig.Registration.CLOSED) {
+            throw MatrixException.forbidden("registration is closed; ask the server's operator for an account");
+        }
+        addressLimiter.acquirePermit(request.getRemoteAddress().getHostAddress());
+    }
+}

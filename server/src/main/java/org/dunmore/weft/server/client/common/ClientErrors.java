@@ -1,0 +1,35 @@
+package org.dunmore.weft.server.client.common;
+
+import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.MatrixException;
+
+/** Errors that several endpoints share. */
+public final class ClientErrors {
+    private ClientErrors() {}
+
+    public static void requireStorage(ServerContext context) {
+        if (!context.commitGate().isStorageAvailable()) {
+            throw new MatrixException(
+                    507,
+                    "ORG.DUNMORE.WEFT_DISK_FULL",
+                    "the server's disk is full, so the request was not saved; retry after the operator frees space");
+        }
+    }
+
+    /** Returns the {@link MatrixException} for a refusal by core or federation, and any other exception unchanged. */
+    public static Throwable mapException(Throwable exception) {
+        String message = String.valueOf(exception.getMessage());
+        return switch (exception) {
+            case UnauthorizedException _ -> MatrixException.forbidden(message);
+            case RemoteFailureException failure ->
+                switch (failure.getReason()) {
+                    case NOT_FOUND -> MatrixException.notFound(message);
+                    case FORBIDDEN -> MatrixException.forbidden(message);
+                    case UNREACHABLE -> new MatrixException(502, "M_UNKNOWN", message);
+                };
+            default -> exception;
+        };
+    }
+}

@@ -1,0 +1,78 @@
+package org.dunmore.weft.server.client.common;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.MatrixException;
+import tools.jackson.databind.node.ObjectNode;
+
+/** JSON requests between servers, for data that one server owns. docs/client-api.md lists the query types. */
+public final class RemoteQueries {
+    private final ServerContext context;
+    private final Map<String, Function<JsonFields, ObjectNode>> handlers = new HashMap<>();
+
+    public RemoteQueries(ServerContext context) {
+        this.context = context;
+        context.gateway().setQueryHandler((_, request) -> JsonFields.serialize(answerPeer(request)));
+    }
+
+    /** Sets the function that answers queries of {@code type}. It throws {@link MatrixException} if it has no answer. */
+    public void addHandler(String type, Function<JsonFields, ObjectNode> handler) {
+        handlers.put(type, handler);
+    }
+
+    /**
+     * Asks {@code serverName}, which may be this server.
+     *
+     * @param resultParser validates the result, which is untrusted
+     */
+    public <T> CompletableFuture<T> sendQuery(
+            String serverName, String type, ObjectNode arguments, Function<JsonFields, T> resultParser) {
+        if (!Identifiers.isServerName(serverName)) {
+            throw MatrixException.invalidParameter("the server name is malformed");
+        }
+        JsonFields query = new JsonFields(arguments.put("type", type));
+        if (serverName.equals(context.serverName())) {
+            return CompletableFuture.completedFuture(resultParser.apply(new JsonFields(runQuery(query))));
+        }
+        return context.gateway()
+                .query(serverName, JsonFields.serialize(arguments))
+                .thenApply(response -> {
+                    ObjectNode result = Json.parseObject(response);
+                    if (result != null && result.has("errcode")) {
+                        throw MatrixException.notFound(serverName + " has no such " + type);
+                    }
+                    try {
+                        if (result != null) {
+                            return resultParser.apply(new JsonFields(result));
+                        }
+                    } catch (MatrixException | MalformedDataException _) {
+                        // Reported below as the peer's fault, not the client's.
+                    }
+                    throw new MatrixException(502, "M_UNKNOWN", serverName + " sent a malformed " + type);
+                });
+    }
+
+    private ObjectNode answerPeer(byte[] request) {
+        try {
+            return runQuery(
+                    new JsonFields(Objects.requireNonNullElseGet(Json.parseObject(request), JsonFields::createObject)));
+        } catch (MatrixException e) {
+            return JsonFields.createObject().put("errcode", e.getErrorCode());
+        }
+    }
+
+    private ObjectNode runQuery(JsonFields query) {
+        Function<JsonFields, ObjectNode> handler = handlers.get(query.getString("type"));
+        if (handler == null) {
+            throw MatrixException.invalidParameter("unknown query type");
+        }
+        return handler.apply(query);
+    }
+}

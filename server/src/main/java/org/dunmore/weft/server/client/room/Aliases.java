@@ -1,0 +1,191 @@
+package org.dunmore.weft.server.client.room;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Room aliases. The server that an alias names owns it and answers queries for it. */
+public final class Aliases {
+    static final String CANONICAL_ALIAS_TYPE = "m.room.canonical_alias";
+
+    private static final String QUERY_TYPE = "alias";
+    private static final int MAX_ALIASES_PER_ROOM = 32;
+    private static final int MAX_RESOLVED_SERVERS = 8;
+    private static final Pattern ALIAS_PATTERN = Pattern.compile("#[^:\\s\\p{Cntrl}]+:.+");
+
+    private final ServerContext context;
+    private final RoomAccess rooms;
+    private final RemoteQueries queries;
+    private final JsonTable aliases;
+    private final JsonTable aliasesByRoom;
+
+    public Aliases(ServerContext context, RoomAccess rooms, RemoteQueries queries) {
+        this.context = context;
+        this.rooms = rooms;
+        this.queries = queries;
+        aliases = new JsonTable(context.store(), Table.ALIASES);
+        aliasesByRoom = new JsonTable(context.store(), Table.ROOM_ALIASES);
+        queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias")));
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        routes.getRouter().addAsync("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
+            String alias = requireAlias(request.getPathParameter("alias"));
+            if (!isLocal(alias)) {
+                routes.authenticate(request);
+            }
+            return resolveAlias(alias).thenApply(resolved -> Response.json(resolved.toJson()));
+        });
+        routes.addWrite("PUT", "/directory/room/{alias}", this::createAlias);
+        routes.addWrite("DELETE", "/directory/room/{alias}", this::deleteAlias);
+        routes.add("GET", "/rooms/{roomId}/aliases", (request, session) -> {
+            Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
+            return Response.json(Map.of(
+                    "aliases",
+                    aliasesByRoom.list(room.getId().toString()).stream()
+                            .map(entry -> entry.get("alias"))
+                            .toList()));
+        });
+    }
+
+    CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
+        return queries.sendQuery(
+                Identifiers.getServerName(requireAlias(alias)),
+                QUERY_TYPE,
+                JsonFields.createObject().put("alias", alias),
+                result -> new ResolvedAlias(RoomId.parse(result.getString("room_id")), result.getStrings("servers")));
+    }
+
+    /** Returns whether {@code alias} exists. Throws {@link MatrixException} if it is not a valid local alias. */
+    boolean isTaken(String alias) {
+        if (!isLocal(requireAlias(alias))) {
+            throw MatrixException.invalidParameter("the alias must end with :" + context.serverName());
+        }
+        return aliases.contains(alias);
+    }
+
+    void storeAlias(String alias, RoomId roomId, String creator) {
+        aliases.put(JsonFields.createObject().put("room_id", roomId.toString()).put("creator", creator), alias);
+        aliasesByRoom.put(JsonFields.createObject().put("alias", alias), roomId.toString(), alias);
+    }
+
+    /** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
+    void validateCanonicalAlias(Room room, JsonFields content) {
+        ObjectNode current = RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, "");
+        Set<String> added = new LinkedHashSet<>(content.getStrings("alt_aliases"));
+        added.add(content.getString("alias", ""));
+        added.remove("");
+        added.remove(current.path("alias").stringValue(""));
+        current.path("alt_aliases").forEach(alias -> added.remove(alias.stringValue("")));
+        for (String alias : added) {
+            if (isLocal(requireAlias(alias))
+                    && !aliasesByRoom.contains(room.getId().toString(), alias)) {
+                throw new MatrixException(400, "M_BAD_ALIAS", "alias " + alias + " does not point to this room");
+            }
+        }
+    }
+
+    /** Returns whether the user may manage the room's addresses: its aliases and its entry in the directory. */
+    static boolean canManageAddresses(Room room, String userId) {
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        return RoomAccess.isJoined(room, userId)
+                && levels.getUserLevel(userId) >= levels.getRequiredLevel(CANONICAL_ALIAS_TYPE, true);
+    }
+
+    private Response createAlias(Request request, Session session) {
+        String alias = request.getPathParameter("alias");
+        if (isTaken(alias)) {
+            throw new MatrixException(409, "M_UNKNOWN", "alias " + alias + " already exists");
+        }
+        RoomId roomId;
+        try {
+            roomId = RoomId.parse(JsonFields.parseBody(request).getString("room_id"));
+        } catch (MalformedDataException e) {
+            throw MatrixException.invalidParameter("room_id: " + e.getMessage());
+        }
+        Room room = rooms.getJoinedRoom(roomId, session.userId());
+        aliasesByRoom.requireCountBelow(MAX_ALIASES_PER_ROOM, "aliases for a room", roomId.toString());
+        storeAlias(alias, room.getId(), session.userId());
+        return Response.EMPTY_OBJECT;
+    }
+
+    private Response deleteAlias(Request request, Session session) {
+        String alias = request.getPathParameter("alias");
+        ObjectNode entry = getEntry(alias);
+        Room room = getRoom(entry);
+        if (!entry.get("creator").stringValue().equals(session.userId())
+                && !canManageAddresses(room, session.userId())) {
+            throw MatrixException.forbidden("only its creator or a moderator of the room can delete an alias");
+        }
+        aliases.delete(alias);
+        aliasesByRoom.delete(room.getId().toString(), alias);
+        return Response.EMPTY_OBJECT;
+    }
+
+    private ObjectNode resolveLocalAlias(String alias) {
+        Room room = getRoom(getEntry(alias));
+        List<String> servers = room.getServers().getJoinedServers().stream()
+                .sorted(Comparator.comparing(name -> !name.equals(context.serverName())))
+                .limit(MAX_RESOLVED_SERVERS)
+                .toList();
+        return new ResolvedAlias(room.getId(), servers).toJson();
+    }
+
+    private ObjectNode getEntry(String alias) {
+        ObjectNode entry = aliases.find(alias);
+        if (entry == null) {
+            throw MatrixException.notFound("the alias does not exist");
+        }
+        return entry;
+    }
+
+    private Room getRoom(ObjectNode entry) {
+        return requireNonNull(
+                context.rooms().findRoom(RoomId.parse(entry.get("room_id").stringValue())));
+    }
+
+    private boolean isLocal(String alias) {
+        return Identifiers.getServerName(alias).equals(context.serverName());
+    }
+
+    private static String requireAlias(String alias) {
+        JsonFields.requireMaxBytes("the alias", alias, Identifiers.MAX_BYTES);
+        if (!ALIAS_PATTERN.matcher(alias).matches() || !Identifiers.isServerName(Identifiers.getServerName(alias))) {
+            throw MatrixException.invalidParameter("an alias must have the form #name:server, without whitespace");
+        }
+        return alias;
+    }
+
+    /** The room of an alias, and some servers that are in it. */
+    record ResolvedAlias(RoomId roomId, List<String> servers) {
+        ObjectNode toJson() {
+            ObjectNode json = JsonFields.createObject().put("room_id", roomId.toString());
+            ArrayNode serverArray = json.putArray("servers");
+            servers.forEach(serverArray::add);
+            return json;
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+
+/** Creates a room with all its initial events in one task, so that they commit together or not at all. */
+public final class CreateRoomEndpoint {
+    private final ServerContext context;
+    private final Memberships memberships;
+    private final Aliases aliases;
+    private final RoomDirectory directory;
+
+    public CreateRoomEndpoint(
+            ServerContext context, Memberships memberships, Aliases aliases, RoomDirectory directory) {
+        this.context = context;
+        this.memberships = memberships;
+        this.aliases = aliases;
+        this.directory = directory;
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        routes.addWrite("POST", "/createRoom", this::createRoom);
+    }
+
+    private Response createRoom(Request request, Session session) {
+        JsonFields body = JsonFields.parseBody(request);
+        boolean isPublished = RoomDirectory.isPublic(body, false);
+        String aliasName = body.getString("room_alias_name", "");
+        String alias = aliasName.isEmpty() ? null : "#" + aliasName + ":" + context.serverName();
+        if (alias != null && aliases.isTaken(alias)) {
+            throw new MatrixException(400, "M_ROOM_IN_USE", "alias " + alias + " already exists");
+        }
+        List<EventBody> events = RoomPlan.planEvents(session.userId(), body, alias, memberships);
+
+        // No peer can hold a chain of a new room, so there is no need for prepareSend.
+        Room room =
+                context.rooms().createRoom(session.userId(), events.getFirst().content());
+        events.subList(1, events.size()).forEach(event -> context.rooms().authorEvent(room, event));
+        if (alias != null) {
+            aliases.storeAlias(alias, room.getId(), session.userId());
+        }
+        if (isPublished) {
+            directory.setPublished(room.getId(), true);
+        }
+        return Response.json(
+                JsonFields.createObject().put("room_id", room.getId().toString()));
+    }
+}

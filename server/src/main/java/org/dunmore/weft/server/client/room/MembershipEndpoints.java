@@ -1,0 +1,115 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Join, leave, forget, invite, kick, ban and unban. */
+public final class MembershipEndpoints {
+    private static final int MAX_CANDIDATE_SERVERS = 16;
+
+    private final RoomAccess rooms;
+    private final Memberships memberships;
+    private final Aliases aliases;
+
+    public MembershipEndpoints(RoomAccess rooms, Memberships memberships, Aliases aliases) {
+        this.rooms = rooms;
+        this.memberships = memberships;
+        this.aliases = aliases;
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        routes.addAsyncWrite("POST", "/join/{roomId}", this::joinByIdOrAlias);
+        routes.addAsyncWrite(
+                "POST",
+                "/rooms/{roomId}/join",
+                (request, session) -> joinRoom(request, session, RoomAccess.parseRoomId(request), List.of()));
+        routes.addAsyncWrite(
+                "POST",
+                "/rooms/{roomId}/leave",
+                (request, session) -> memberships
+                        .leaveRoom(RoomAccess.parseRoomId(request), session.userId(), parseReason(request))
+                        .thenApply(_ -> Response.EMPTY_OBJECT));
+        routes.addWrite("POST", "/rooms/{roomId}/forget", (request, session) -> {
+            memberships.forgetRoom(RoomAccess.parseRoomId(request), session.userId());
+            return Response.EMPTY_OBJECT;
+        });
+        routes.add(
+                "GET",
+                "/joined_rooms",
+                (_, session) -> Response.json(Map.of(
+                        "joined_rooms",
+                        rooms.listJoinedRooms(session.userId()).stream()
+                                .map(room -> room.getId().toString())
+                                .toList())));
+        addTargetedRoute(routes, "invite", Membership.INVITE, (target, _) -> memberships.requireInvitable(target));
+        addTargetedRoute(routes, "ban", Membership.BAN, (_, _) -> {});
+        // Kick and unban author the same event, so each must refuse to act as the other.
+        addTargetedRoute(routes, "kick", Membership.LEAVE, (target, membership) -> {
+            if (!Memberships.isPresent(membership)) {
+                throw MatrixException.forbidden("user " + target + " is not in the room");
+            }
+        });
+        addTargetedRoute(routes, "unban", Membership.LEAVE, (target, membership) -> {
+            if (membership != Membership.BAN) {
+                throw new MatrixException(403, "M_BAD_STATE", "user " + target + " is not banned");
+            }
+        });
+    }
+
+    /** Adds an endpoint that sets the membership of {@code user_id}. {@code targetCheck} gets the current one. */
+    private void addTargetedRoute(
+            SessionRouter routes, String action, Membership newMembership, BiConsumer<String, Membership> targetCheck) {
+        routes.addAsyncWrite("POST", "/rooms/{roomId}/" + action, (request, session) -> {
+            RoomId roomId = RoomAccess.parseRoomId(request);
+            JsonFields body = JsonFields.parseBody(request);
+            String target = JsonFields.requireUserId("user_id", body.getString("user_id"));
+            String reason = body.findString("reason");
+            return rooms.prepareRoom(roomId).thenApply(_ -> {
+                Room room = rooms.getJoinedRoom(roomId, session.userId());
+                targetCheck.accept(target, room.getCurrentState().getMembership(target));
+                memberships.changeMembership(room, session.userId(), target, newMembership, reason);
+                return Response.EMPTY_OBJECT;
+            });
+        });
+    }
+
+    private CompletableFuture<Response> joinByIdOrAlias(Request request, Session session) {
+        String target = request.getPathParameter("roomId");
+        return target.startsWith("#")
+                ? aliases.resolveAlias(target)
+                        .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers()))
+                : joinRoom(request, session, RoomAccess.parseRoomId(request), List.of());
+    }
+
+    private CompletableFuture<Response> joinRoom(
+            Request request, Session session, RoomId roomId, List<String> aliasServers) {
+        List<String> candidateServers = Stream.of(
+                        request.getQueryParameters("via"), request.getQueryParameters("server_name"), aliasServers)
+                .flatMap(List::stream)
+                .filter(Identifiers::isServerName)
+                .distinct()
+                .limit(MAX_CANDIDATE_SERVERS)
+                .toList();
+        return memberships
+                .joinRoom(roomId, session.userId(), candidateServers, parseReason(request))
+                .thenApply(_ -> Response.json(JsonFields.createObject().put("room_id", roomId.toString())));
+    }
+
+    private static @Nullable String parseReason(Request request) {
+        return JsonFields.parseOptionalBody(request).findString("reason");
+    }
+}

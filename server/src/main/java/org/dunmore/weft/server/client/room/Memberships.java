@@ -1,0 +1,137 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Changes of membership, and the rooms that users have forgotten. */
+public final class Memberships {
+    private final ServerContext context;
+    private final RoomAccess rooms;
+    private final Accounts accounts;
+    private final Profiles profiles;
+    private final JsonTable forgottenRooms;
+
+    public Memberships(ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles) {
+        this.context = context;
+        this.rooms = rooms;
+        this.accounts = accounts;
+        this.profiles = profiles;
+        forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
+    }
+
+    /** Returns whether the user has forgotten the room and has not been invited or joined since. */
+    public boolean isForgotten(String userId, Room room) {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        if (member == null || isPresent(member.membership())) {
+            return false;
+        }
+        ObjectNode forgotten = forgottenRooms.find(userId, room.getId().toString());
+        if (forgotten == null) {
+            return false;
+        }
+        int roomLength = forgotten.get("room_length").intValue();
+        for (StateEvent event = member;
+                event != null && event.position() >= roomLength;
+                event = event.getReplacedEvent()) {
+            if (isPresent(event.membership())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Completes with the room when this server holds its history and may author the user's join. */
+    CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        return context.gateway()
+                .prepareJoin(roomId, userId, candidateServers)
+                .thenCompose(_ -> rooms.prepareRoom(roomId));
+    }
+
+    CompletableFuture<Void> joinRoom(
+            RoomId roomId, String userId, List<String> candidateServers, @Nullable String reason) {
+        return prepareJoin(roomId, userId, candidateServers).thenAccept(room -> {
+            if (!RoomAccess.isJoined(room, userId)) {
+                changeMembership(room, userId, userId, Membership.JOIN, reason);
+            }
+        });
+    }
+
+    CompletableFuture<Void> leaveRoom(RoomId roomId, String userId, @Nullable String reason) {
+        if (hasRemoteInvite(userId, roomId)) {
+            context.gateway().deleteInvite(userId, roomId);
+            Room room = context.rooms().findRoom(roomId);
+            if (room == null || !isPresent(room.getCurrentState().getMembership(userId))) {
+                return CompletableFuture.completedFuture(null);
+            }
+        }
+        return rooms.prepareRoom(roomId).thenAccept(room -> {
+            Membership membership = room.getCurrentState().getMembership(userId);
+            if (membership != Membership.LEAVE && membership != Membership.BAN) {
+                changeMembership(room, userId, userId, Membership.LEAVE, reason);
+            }
+        });
+    }
+
+    void forgetRoom(RoomId roomId, String userId) {
+        Room room = context.rooms().findRoom(roomId);
+        Membership membership =
+                room == null ? Membership.NONE : room.getCurrentState().getMembership(userId);
+        if (isPresent(membership)) {
+            throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
+        }
+        if (room != null && membership != Membership.NONE) {
+            forgottenRooms.put(
+                    JsonFields.createObject().put("room_length", room.getLength()), userId, roomId.toString());
+        }
+    }
+
+    void changeMembership(Room room, String sender, String target, Membership membership, @Nullable String reason) {
+        ObjectNode content = createContent(target, membership);
+        authorMemberEvent(room, sender, target, reason == null ? content : content.put("reason", reason));
+    }
+
+    StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
+        StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
+        if (sender.equals(target) && hasRemoteInvite(target, room.getId())) {
+            context.gateway().deleteInvite(target, room.getId());
+        }
+        return event;
+    }
+
+    /** Returns the content of a member event, with the display name of a local user who joins or is invited. */
+    ObjectNode createContent(String target, Membership membership) {
+        ObjectNode content = JsonFields.createObject().put("membership", membership.getJsonValue());
+        return isPresent(membership) ? content.setAll(profiles.getLocalProfile(target)) : content;
+    }
+
+    /** Refuses an invite that would only reserve a mistyped local user ID. */
+    void requireInvitable(String userId) {
+        if (Identifiers.getServerName(userId).equals(context.serverName()) && !accounts.hasUser(userId)) {
+            throw MatrixException.invalidParameter("user " + userId + " does not exist");
+        }
+    }
+
+    static boolean isPresent(Membership membership) {
+        return membership == Membership.JOIN || membership == Membership.INVITE || membership == Membership.KNOCK;
+    }
+
+    private boolean hasRemoteInvite(String userId, RoomId roomId) {
+        return context.gateway().getInvites(userId).stream()
+                .anyMatch(invite -> invite.roomId().equals(roomId));
+    }
+}

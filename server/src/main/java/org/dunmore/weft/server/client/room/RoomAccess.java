@@ -1,0 +1,121 @@
+package org.dunmore.weft.server.client.room;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Finds rooms for a request, and authors events in them. */
+public final class RoomAccess {
+    private final ServerContext context;
+
+    public RoomAccess(ServerContext context) {
+        this.context = context;
+    }
+
+    public static RoomId parseRoomId(Request request) {
+        return request.parsePathParameter("roomId", RoomId::parse);
+    }
+
+    /** Returns the room if {@code userId} is joined to it, and otherwise throws {@link MatrixException}. */
+    public Room getJoinedRoom(RoomId roomId, String userId) {
+        Room room = getRoom(roomId);
+        if (!isJoined(room, userId)) {
+            throw createNotJoinedError();
+        }
+        return room;
+    }
+
+    public List<Room> listJoinedRooms(String userId) {
+        return context.rooms().getRooms().stream()
+                .filter(room -> isJoined(room, userId))
+                .toList();
+    }
+
+    /** Returns the accepted event {@code eventId} of {@code room}, or throws {@link MatrixException}. */
+    public static StoredEvent getEvent(Room room, String eventId) {
+        int position;
+        try {
+            position = room.findPosition(EventId.parse(eventId));
+        } catch (MalformedDataException e) {
+            throw MatrixException.invalidParameter("event ID: " + e.getMessage());
+        }
+        StoredEvent event = position < 0 ? null : room.getEvent(position);
+        if (event == null || !event.isAccepted() || event.isMerge()) {
+            throw MatrixException.notFound("the room has no event " + eventId);
+        }
+        return event;
+    }
+
+    /** Returns the content of a current state event, or an empty object. */
+    public static ObjectNode getStateContent(Room room, String type, String stateKey) {
+        StateEvent event = room.getCurrentState().get(type, stateKey);
+        return event == null
+                ? JsonFields.createObject()
+                : requireNonNull(Json.parseObject(
+                        room.getEvent(event.position()).getBody().content()));
+    }
+
+    /** Completes with the room when this server may author events in it. */
+    public CompletableFuture<Room> prepareRoom(RoomId roomId) {
+        return context.gateway().prepareSend(roomId).thenApply(_ -> getRoom(roomId));
+    }
+
+    /** Appends an event to a room from {@link #prepareRoom}. */
+    public StoredEvent authorEvent(
+            Room room, String sender, String type, @Nullable String stateKey, ObjectNode content) {
+        return context.rooms().authorEvent(room, createBody(sender, type, stateKey, content));
+    }
+
+    static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
+        if (type.isEmpty()) {
+            throw MatrixException.invalidParameter("the event type must not be empty");
+        }
+        byte[] encodedContent = JsonFields.serialize(content);
+        requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
+        requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);
+        if (stateKey != null) {
+            requireSize("the state key", stateKey.getBytes(UTF_8), Identifiers.MAX_BYTES);
+        }
+        return new EventBody(sender, type, stateKey, encodedContent);
+    }
+
+    static boolean isJoined(Room room, String userId) {
+        return room.getCurrentState().getMembership(userId) == Membership.JOIN;
+    }
+
+    private Room getRoom(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        if (room == null) {
+            throw createNotJoinedError();
+        }
+        return room;
+    }
+
+    private static void requireSize(String description, byte[] value, int maxBytes) {
+        if (value.length > maxBytes) {
+            throw MatrixException.tooLarge(description + " has " + value.length + " bytes; the limit is " + maxBytes);
+        }
+    }
+
+    private static MatrixException createNotJoinedError() {
+        return MatrixException.forbidden("the user is not joined to the room");
+    }
+}

@@ -1,0 +1,133 @@
+package org.dunmore.weft.server.client.room;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Sending of messages, redactions and state events. */
+public final class SendEndpoints {
+    private final SessionRouter routes;
+    private final RoomAccess rooms;
+    private final Transactions transactions;
+    private final Memberships memberships;
+    private final Aliases aliases;
+
+    public SendEndpoints(
+            SessionRouter routes,
+            RoomAccess rooms,
+            Transactions transactions,
+            Memberships memberships,
+            Aliases aliases) {
+        this.routes = routes;
+        this.rooms = rooms;
+        this.transactions = transactions;
+        this.memberships = memberships;
+        this.aliases = aliases;
+    }
+
+    public void addRoutes() {
+        routes.addAsync("PUT", "/rooms/{roomId}/send/{eventType}/{txnId}", (request, session) -> {
+            String type = request.getPathParameter("eventType");
+            return sendMessage(request, session, "send/" + type, type, JsonFields.parseBody(request));
+        });
+        routes.addAsync("PUT", "/rooms/{roomId}/redact/{eventId}/{txnId}", (request, session) -> {
+            String targetId = request.getPathParameter("eventId");
+            JsonFields content = JsonFields.parseOptionalBody(request);
+            content.object().put("redacts", targetId);
+            return sendMessage(request, session, "redact/" + targetId, EventTypes.REDACTION, content);
+        });
+        routes.addAsyncWrite("PUT", "/rooms/{roomId}/state/{eventType}", this::sendState);
+        routes.addAsyncWrite("PUT", "/rooms/{roomId}/state/{eventType}/{stateKey}", this::sendState);
+    }
+
+    private CompletableFuture<Response> sendMessage(
+            Request request, Session session, String endpoint, String type, JsonFields content) {
+        String transactionId = request.getPathParameter("txnId");
+        if (JsonFields.requireMaxBytes("txnId", transactionId, Identifiers.MAX_BYTES)
+                .isEmpty()) {
+            throw MatrixException.missingParameter("txnId");
+        }
+        Transactions.Transaction transaction = new Transactions.Transaction(session, endpoint, transactionId);
+        return rooms.prepareRoom(RoomAccess.parseRoomId(request)).thenApply(room -> {
+            // A repeated request is confirmed even on a full disk or after a ban: its event is saved.
+            int position = transactions.findPosition(room, transaction);
+            if (position >= 0) {
+                return createResponse(room.getEvent(position));
+            }
+            routes.admitWrite(session);
+            if (type.equals(EventTypes.REDACTION)) {
+                requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
+            }
+            StoredEvent event = rooms.authorEvent(room, session.userId(), type, null, content.object());
+            transactions.storeTransaction(room, transaction, event.getPosition());
+            return createResponse(event);
+        });
+    }
+
+    /** The authorization rules accept any redaction, and other servers trust this one for its own users' events. */
+    private void requireRedactionRight(RoomId roomId, String userId, String targetId) {
+        Room room = rooms.getJoinedRoom(roomId, userId);
+        StoredEvent target = RoomAccess.getEvent(room, targetId);
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        if (!target.getBody().sender().equals(userId) && levels.getUserLevel(userId) < levels.getRedactLevel()) {
+            throw MatrixException.forbidden("the sender's power level is below the redact level");
+        }
+    }
+
+    private CompletableFuture<Response> sendState(Request request, Session session) {
+        RoomId roomId = RoomAccess.parseRoomId(request);
+        String sender = session.userId();
+        String type = request.getPathParameter("eventType");
+        String stateKey = Objects.requireNonNullElse(request.findPathParameter("stateKey"), "");
+        JsonFields content = JsonFields.parseBody(request);
+        boolean isOwnJoin = type.equals(EventTypes.MEMBER)
+                && stateKey.equals(sender)
+                && content.getString("membership").equals(Membership.JOIN.getJsonValue());
+        return (isOwnJoin ? memberships.prepareJoin(roomId, sender, List.of()) : rooms.prepareRoom(roomId))
+                .thenApply(room -> {
+                    if (type.equals(EventTypes.POWER_LEVELS)) {
+                        PowerLevels levels = room.getCurrentState().getPowerLevels();
+                        removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);
+                    } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {
+                        aliases.validateCanonicalAlias(room, content);
+                    }
+                    return createResponse(
+                            type.equals(EventTypes.MEMBER)
+                                    ? memberships.authorMemberEvent(room, sender, stateKey, content.object())
+                                    : rooms.authorEvent(room, sender, type, stateKey, content.object()));
+                });
+    }
+
+    /**
+     * Room version 12 forbids creators in {@code users}, but older clients list them as administrators. An attempt to
+     * demote a creator stays in the content, so that authorization refuses it.
+     */
+    static void removeCreators(ObjectNode powerLevels, Predicate<String> isCreator) {
+        if (powerLevels.get("users") instanceof ObjectNode users) {
+            users.properties()
+                    .removeIf(entry -> entry.getValue().asLong(0) >= RoomPlan.ADMINISTRATOR_LEVEL
+                            && isCreator.test(entry.getKey()));
+        }
+    }
+
+    private static Response createResponse(StoredEvent event) {
+        return Response.json(("{\"event_id\":\"" + event.getId() + "\"}").getBytes(UTF_8));
+    }
+}

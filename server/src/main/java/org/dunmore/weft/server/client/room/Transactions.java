@@ -1,0 +1,66 @@
+package org.dunmore.weft.server.client.room;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.account.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transaction IDs of sends. Both entries are written in the task that appends the event, so they commit with it
+ * (journal/transaction-ids.md).
+ */
+public final class Transactions {
+    private final KeyValueStore store;
+
+    public Transactions(KeyValueStore store) {
+        this.store = store;
+    }
+
+    /** Returns the transaction ID with which {@code deviceId} of its sender sent an event, or null. */
+    public @Nullable String findTransactionId(String deviceId, Room room, int position) {
+        byte[] value = store.get(Table.EVENT_TRANSACTIONS.createKey(room.getNumber(), position));
+        if (value == null) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        return reader.readTrustedString().equals(deviceId) ? reader.readTrustedString() : null;
+    }
+
+    /** Returns the log position of the event that {@code transaction} created in {@code room}, or -1. */
+    int findPosition(Room room, Transaction transaction) {
+        byte[] value = store.get(createKey(room, transaction));
+        return value == null ? -1 : new ByteReader(value).readVarint();
+    }
+
+    void storeTransaction(Room room, Transaction transaction, int position) {
+        store.put(
+                createKey(room, transaction),
+                new ByteWriter(5).writeVarint(position).toByteArray());
+        store.put(
+                Table.EVENT_TRANSACTIONS.createKey(room.getNumber(), position),
+                new ByteWriter(64)
+                        .writeString(transaction.session().deviceId())
+                        .writeString(transaction.id())
+                        .toByteArray());
+    }
+
+    private static byte[] createKey(Room room, Transaction transaction) {
+        return Table.TRANSACTIONS
+                .startKey()
+                .writeVarint(transaction.session().deviceNumber())
+                .writeVarint(room.getNumber())
+                .writeString(transaction.endpoint())
+                .writeString(transaction.id())
+                .toByteArray();
+    }
+
+    /**
+     * A request that may be repeated.
+     *
+     * @param endpoint the path between the room ID and the transaction ID, which is part of the ID's scope
+     */
+    record Transaction(Session session, String endpoint, String id) {}
+}
