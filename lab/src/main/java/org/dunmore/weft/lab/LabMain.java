@@ -3,6 +3,7 @@ package org.dunmore.weft.lab;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import org.dunmore.weft.lab.cluster.ClusterCommand;
+import org.dunmore.weft.lab.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -12,7 +13,7 @@ import picocli.CommandLine.ScopeType;
         name = "weft",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class})
+        subcommands = {DemoCommand.class, ClusterCommand.class})
 public final class LabMain {
     private LabMain() {}
 

@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# ./weft test [STAGE...]: runs the named stages, or all of them. A stage's output is in build/test/STAGE.log.
+set -euo pipefail
+shopt -s nullglob
+cd "$(dirname "$(readlink -f "$0")")/.."
+
+STAGE_TIMEOUT_SECONDS=1200
+OUTPUT_DIRECTORY=build/test
+# A stage keeps about four cores busy.
+MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 1))
+
+# Longest first. Each directory with a package.json is a stage.
+list_stages() {
+  local file
+  echo java
+  for file in scenarios/ci/*.json scenarios/smoke.json; do
+    echo "scenario-$(basename "$file" .json)"
+  done
+  for file in ./*/package.json; do
+    basename "$(dirname "$file")"
+  done
+  printf '%s\n' demo cluster multi-host format shell
+}
+
+# Prints why this machine cannot run a stage, or nothing.
+find_skip_reason() {
+  case $1 in
+    java | format | demo) ;;
+    shell) command -v shellcheck >/dev/null || echo "shellcheck is not installed" ;;
+    checker) command -v npm >/dev/null || echo "Node.js 20 and npm are not installed" ;;
+    *) ((EUID == 0)) || echo "network namespaces need root" ;;
+  esac
+}
+
+run_stage() {
+  case $1 in
+    java) mvn -B -Dstyle.color=never -Plint -Dmaven.test.redirectTestOutputToFile clean test ;;
+    format) mvn -q -B -Dstyle.color=never spotless:check ;;
+    shell) shellcheck --external-sources weft .ci/run scripts/*.sh ;;
+    demo) ./weft demo --exit ;;
+    cluster | multi-host) "scripts/test-$1.sh" ;;
+    scenario-*)
+      local file=scenarios/ci/${1#scenario-}.json
+      [[ $1 != scenario-smoke ]] || file=scenarios/smoke.json
+      ./weft scenario run "$file" --report "$OUTPUT_DIRECTORY/$1.json"
+      ;;
+    *) cd "$1" && npm test ;;
+  esac
+}
+
+report_stage() {
+  local stage=$1 log=$OUTPUT_DIRECTORY/$1.log reason result=passed start_seconds=$SECONDS
+  reason=$(find_skip_reason "$stage")
+  if [[ -n $reason ]]; then
+    result=skipped
+  elif ! timeout --foreground --verbose "$STAGE_TIMEOUT_SECONDS" bash -ec "run_stage $stage" >"$log" 2>&1 </dev/null; then
+    result=failed
+  fi
+  echo "$result $stage" >>"$OUTPUT_DIRECTORY/results"
+  printf '%-8s%-32s%s\n' "$result" "$stage" "${reason:-$((SECONDS - start_seconds)) s}"
+}
+
+count_results() {
+  grep -c "^$1 " "$OUTPUT_DIRECTORY/results" || true
+}
+
+mapfile -t stages < <(list_stages)
+for stage in "$@"; do
+  if [[ " ${stages[*]} " != *" $stage "* ]]; then
+    echo "weft: unknown stage '$stage', expected one of: ${stages[*]}" >&2
+    exit 2
+  fi
+done
+(($# == 0)) || stages=("$@")
+
+if ((EUID == 0)); then
+  scripts/install-packages.sh
+else
+  echo "Without root, the Java tests that need a network namespace are skipped too."
+fi
+WEFT_RELEASE=$(scripts/build.sh)
+export WEFT_RELEASE OUTPUT_DIRECTORY
+export -f run_stage
+rm -rf "$OUTPUT_DIRECTORY"
+mkdir -p "$OUTPUT_DIRECTORY"
+# Before any stage, because scenarios run the checker.
+for file in ./*/package.json; do
+  directory=$(basename "$(dirname "$file")")
+  [[ -n $(find_skip_reason "$directory") ]] || (cd "$directory" && npm ci --loglevel=error >/dev/null)
+done
+
+for stage in "${stages[@]}"; do
+  (($(jobs -pr | wc -l) < MAX_PARALLEL_STAGES)) || wait -n
+  report_stage "$stage" &
+done
+wait
+
+while read -r result stage; do
+  if [[ $result == failed ]]; then
+    printf '\n==== %s ends with:\n' "$OUTPUT_DIRECTORY/$stage.log"
+    tail -n 80 "$OUTPUT_DIRECTORY/$stage.log"
+  fi
+done <"$OUTPUT_DIRECTORY/results"
+grep -hsE 'Tests run:.*Skipped: [0-9]+$' "$OUTPUT_DIRECTORY/java.log" || true
+echo "stages: $(count_results passed) passed, $(count_results failed) failed, $(count_results skipped) skipped"
+(($(count_results passed) + $(count_results skipped) == ${#stages[@]}))
