@@ -49,7 +49,7 @@ final class ServerStarter {
             builder.environment().put("WEFT_LAB_MAIN", "org.dunmore.weft.lab.hostile.HostileMain");
             command.addAll(List.of("--behavior", behavior));
         } else if (skewSeconds != null) {
-            builder.environment().put("WEFT_LAB_MAIN", "org.dunmore.weft.lab.cluster.SkewedServerMain");
+            builder.environment().put("WEFT_LAB_MAIN", SkewedServerMain.class.getName());
         } else {
             command.add("server");
         }
