@@ -1,0 +1,155 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.core.state.TestEvents.createBody;
+import static org.dunmore.weft.core.state.TestRoom.CREATOR;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.api.Test;
+
+/** Examples, and bounds on the deterministic work count for large and hostile histories. */
+class StateGraphTest {
+    private static final String ATTACKER = "@attacker:east";
+    private static final int FORK_COUNT = 10_000;
+
+    private final TestRoom room = TestRoom.createPublicRoom(ATTACKER, "@mod:west");
+
+    @Test
+    void reportsDifferencesAndDigest() {
+        RoomState before = room.getState();
+        room.setMembership(CREATOR, ATTACKER, "ban");
+        room.setPowerLevels("{'redact':7}");
+        List<String> differences = new ArrayList<>();
+        room.getState()
+                .forEachDifference(
+                        before,
+                        (oldEvent, newEvent) ->
+                                differences.add(StateEvent.getMembership(oldEvent) + " " + newEvent.type()));
+
+        assertThat(differences).containsExactlyInAnyOrder("JOIN m.room.member", "NONE m.room.power_levels");
+        assertThat(before.getMembership(ATTACKER)).isEqualTo(Membership.JOIN);
+        assertThat(room.getState().getPowerLevels().getRedactLevel()).isEqualTo(7);
+        assertThat(room.getState().getJoinRule()).isEqualTo("public");
+        assertThat(room.getState().computeDigest()).isNotEqualTo(before.computeDigest());
+        assertThat(RoomState.EMPTY.computeDigest()).isEqualTo(Sha256.hash(new byte[0]));
+    }
+
+    @Test
+    void writesOnlyOnCommit() {
+        assertThat(countStoredBytes()).isZero();
+        room.graph.commit();
+        long committedBytes = countStoredBytes();
+        int committed = room.frontier;
+        room.setMembership("@new:east", "@new:east", "join");
+        room.frontier = committed;
+        room.graph.rollback();
+        assertThat(room.findViolation(TestEvents.createMemberBody(ATTACKER, "@unknown:east", "ban")))
+                .isNotNull();
+        room.graph.commit();
+        assertThat(countStoredBytes()).isPositive().isEqualTo(committedBytes);
+    }
+
+    @Test
+    void ordersReplacementOfSealAfterSeal() {
+        room.setPowerLevels("{'users':{'@mod:west':50}}");
+        int sealed = room.accept(createBody("@mod:west", EventTypes.SEAL, "server:east", "{}"));
+        int replaced = room.accept(createBody(CREATOR, EventTypes.SEAL, "server:east", "{}"));
+        room.frontier = sealed;
+        room.merge(replaced, room.setJoinRule("invite"));
+        assertThat(room.graph
+                        .getStateEvent(room.frontier, EventTypes.SEAL, "server:east")
+                        .sender())
+                .isEqualTo(CREATOR);
+    }
+
+    @Test
+    void reloadsDeepHistoryWithoutResolving() {
+        for (int i = 0; i < 20_000; i++) {
+            int base = room.frontier;
+            int left = room.setPowerLevels("{'ban':" + i + "}");
+            room.frontier = base;
+            room.merge(left, addProfileChange());
+        }
+        byte[] digest = room.getState().computeDigest();
+        room.commitAndReload();
+        assertThat(room.getState().computeDigest()).isEqualTo(digest);
+        assertThat(room.getState().getPowerLevels().getBanLevel()).isEqualTo(19_999);
+        assertThat(room.graph.getWorkCount()).isLessThan(100_000);
+    }
+
+    @Test
+    void mergesForksInLinearWorkAndSpace() {
+        int[] forks = createForks(Collections.nCopies(FORK_COUNT, room.frontier));
+        for (int start = 0; start < FORK_COUNT; start += Event.MAX_PARENTS) {
+            int[] inputs = Arrays.copyOfRange(forks, start, start + Event.MAX_PARENTS + 1);
+            inputs[Event.MAX_PARENTS] = room.frontier;
+            room.merge(inputs);
+        }
+        int wide = room.frontier;
+        assertThat(room.getState().get(EventTypes.MEMBER, ATTACKER).timestamp()).isGreaterThan(FORK_COUNT);
+        assertWorkAndSpacePerEvent(FORK_COUNT);
+
+        room.commitAndReload();
+        int[] secondForks = createForks(Collections.nCopies(FORK_COUNT, wide));
+        assertThat(room.merge(wide, forks[0], secondForks[0])).isEqualTo(secondForks[0]);
+        assertWorkAndSpacePerEvent(2 * FORK_COUNT);
+    }
+
+    @Test
+    void storesGrowingFrontiersInLinearSpace() {
+        for (int fork : createForks(Collections.nCopies(FORK_COUNT / 4, room.frontier))) {
+            room.merge(room.frontier, fork);
+        }
+        assertWorkAndSpacePerEvent(FORK_COUNT / 4);
+    }
+
+    @Test
+    void forksFromOldFrontiersInLinearWork() {
+        List<Integer> bases = new ArrayList<>();
+        for (int i = 0; i < FORK_COUNT; i++) {
+            bases.add(addProfileChange());
+        }
+        Collections.shuffle(bases, new Random(1));
+        int[] forks = createForks(bases);
+        for (int i = 1; i < FORK_COUNT; i++) {
+            assertThat(room.merge(forks[i], bases.get(i))).isEqualTo(forks[i]);
+        }
+        assertWorkAndSpacePerEvent(2 * FORK_COUNT);
+    }
+
+    private int[] createForks(List<Integer> bases) {
+        return bases.stream()
+                .mapToInt(base -> {
+                    room.frontier = base;
+                    return addProfileChange();
+                })
+                .toArray();
+    }
+
+    private int addProfileChange() {
+        return room.setMembership(ATTACKER, ATTACKER, "join");
+    }
+
+    private void assertWorkAndSpacePerEvent(int eventCount) {
+        room.graph.commit();
+        assertThat(room.graph.getWorkCount()).isLessThan(20L * eventCount);
+        assertThat(countStoredBytes()).isLessThan(150L * eventCount);
+    }
+
+    private long countStoredBytes() {
+        long[] byteCount = {0};
+        room.store.scan(new byte[] {0x20}, new byte[] {0x30}, (key, value) -> {
+            byteCount[0] += key.length + value.length;
+            return true;
+        });
+        return byteCount[0];
+    }
+}
