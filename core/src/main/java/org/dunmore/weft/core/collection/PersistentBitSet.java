@@ -27,6 +27,11 @@ public final class PersistentBitSet {
         return containsBit(chunks, index);
     }
 
+    /** Returns the 64 bits from index {@code 64 * wordIndex} on. */
+    public long getWord(int wordIndex) {
+        return readWord(chunks, wordIndex);
+    }
+
     public Editor edit() {
         return new Editor(chunks);
     }
@@ -68,7 +73,11 @@ public final class PersistentBitSet {
     }
 
     private static boolean containsBit(long[][] chunks, int index) {
-        return (getChunk(chunks, index >>> CHUNK_SHIFT)[(index >>> 6) & (CHUNK_WORDS - 1)] & (1L << index)) != 0;
+        return (readWord(chunks, index >>> 6) & (1L << index)) != 0;
+    }
+
+    private static long readWord(long[][] chunks, int wordIndex) {
+        return getChunk(chunks, wordIndex >>> (CHUNK_SHIFT - 6))[wordIndex & (CHUNK_WORDS - 1)];
     }
 
     private static long[] getChunk(long[][] chunks, int chunkIndex) {

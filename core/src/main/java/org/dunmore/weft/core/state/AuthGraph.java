@@ -3,9 +3,9 @@ package org.dunmore.weft.core.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparators;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
@@ -43,6 +43,11 @@ final class AuthGraph {
     private final IntArrayList firstInboundEdges = new IntArrayList();
 
     private final IntArrayList nextInboundEdges = new IntArrayList();
+
+    /** By event index: the last {@link #updateAuthChain} call in which an added event cited the event. */
+    private long[] updateStamps = new long[0];
+
+    private long updateCount;
 
     AuthGraph(WorkCounter work) {
         this.work = work;
@@ -140,34 +145,47 @@ final class AuthGraph {
 
     /**
      * Returns the full auth chain of the state {@code stateIndexes}, from the chain of a state that lacks {@code added}
-     * and holds {@code removed}. Consumes both lists.
+     * and holds {@code removed}. Modifies {@code added}.
      */
     PersistentBitSet updateAuthChain(
             PersistentBitSet oldChain, PersistentBitSet stateIndexes, IntArrayList added, IntArrayList removed) {
         PersistentBitSet.Editor chain = oldChain.edit();
         work.addOperations(added.size() + removed.size() + 10L, 40);
-        while (!added.isEmpty()) {
-            int index = added.popInt();
-            if (index != NONE && chain.add(index)) {
-                added.addElements(added.size(), edgeTargets.elements(), index * ROLE_COUNT, ROLE_COUNT);
+        // The auth events of added events stay in the chain, which spares most searches of inbound edges below.
+        updateStamps = LongArrays.grow(updateStamps, size());
+        updateCount++;
+        for (int i = 0; i < added.size(); i++) {
+            int index = added.getInt(i);
+            if (chain.add(index)) {
                 work.addOperations(1, 30);
+            }
+            for (int role = 0; role < ROLE_COUNT; role++) {
+                int authIndex = getAuthIndex(index, role);
+                if (authIndex != NONE && updateStamps[authIndex] != updateCount) {
+                    updateStamps[authIndex] = updateCount;
+                    if (!chain.contains(authIndex)) {
+                        added.add(authIndex);
+                    }
+                }
             }
         }
         // Descending order decides every citing event before its auth events, so each event is examined once.
         IntHeapPriorityQueue candidates = new IntHeapPriorityQueue(IntComparators.OPPOSITE_COMPARATOR);
         for (int i = 0; i < removed.size(); i++) {
-            if (!isCitedFrom(removed.getInt(i), stateIndexes::contains)) {
+            if (updateStamps[removed.getInt(i)] != updateCount) {
                 candidates.enqueue(removed.getInt(i));
             }
         }
         int previous = NONE;
         while (!candidates.isEmpty()) {
             int index = candidates.dequeueInt();
-            if (index != previous && !isCitedFrom(index, chain::contains)) {
+            if (index != previous && !isCitedFrom(index, chain)) {
                 chain.flip(index);
                 for (int role = 0; role < ROLE_COUNT; role++) {
                     int authIndex = getAuthIndex(index, role);
-                    if (authIndex != NONE && !stateIndexes.contains(authIndex)) {
+                    if (authIndex != NONE
+                            && updateStamps[authIndex] != updateCount
+                            && !stateIndexes.contains(authIndex)) {
                         candidates.enqueue(authIndex);
                     }
                 }
@@ -177,10 +195,10 @@ final class AuthGraph {
         return chain.build();
     }
 
-    private boolean isCitedFrom(int index, IntPredicate citingIndexes) {
+    private boolean isCitedFrom(int index, PersistentBitSet.Editor chain) {
         for (int edge = getFirstInboundEdge(index); edge != NONE; edge = getNextInboundEdge(edge)) {
             work.addOperations(1, 5);
-            if (citingIndexes.test(edge / ROLE_COUNT)) {
+            if (chain.contains(edge / ROLE_COUNT)) {
                 return true;
             }
         }

@@ -1,36 +1,93 @@
 package org.dunmore.weft.core.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A least-recently-used cache by frontier ID. Its capacity grows with the room, so small rooms retain little. */
+/**
+ * Least-recently-used values by frontier ID, with checkpoints from which evicted values are rebuilt. The capacity grows
+ * with the room, so small rooms retain little.
+ *
+ * <p>Every frontier but the empty one has a <em>base</em>: for a singleton the frontier before its event, otherwise the
+ * singleton of its newest element.
+ */
 final class FrontierCache<V> {
     private static final int MIN_CAPACITY = 16;
     private static final int STATE_EVENTS_PER_ENTRY = 8;
+    private static final int MAX_CHECKPOINTS = 32;
+
+    /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
+    private static final int CHECKPOINT_DISTANCE = 8;
 
     private final Int2ObjectLinkedOpenHashMap<V> entries = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<V> checkpoints = new Int2ObjectLinkedOpenHashMap<>();
     private final AuthGraph graph;
+    private final FrontierTable table;
     private final int maxCapacity;
+    private final V emptyValue;
 
-    FrontierCache(AuthGraph graph, int maxCapacity) {
+    FrontierCache(AuthGraph graph, FrontierTable table, int maxCapacity, V emptyValue) {
         this.graph = graph;
+        this.table = table;
         this.maxCapacity = maxCapacity;
+        this.emptyValue = emptyValue;
     }
 
     @Nullable
     V get(int frontier) {
-        return entries.getAndMoveToLast(frontier);
+        V value = frontier == StateGraph.EMPTY_FRONTIER ? emptyValue : entries.getAndMoveToLast(frontier);
+        return value != null ? value : checkpoints.getAndMoveToLast(frontier);
     }
 
     void put(int frontier, V value) {
-        entries.putAndMoveToLast(frontier, value);
-        if (entries.size() > Math.min(maxCapacity, MIN_CAPACITY + graph.size() / STATE_EVENTS_PER_ENTRY)) {
-            entries.removeFirst();
+        putAndEvict(entries, frontier, value, maxCapacity);
+    }
+
+    /**
+     * Returns the value of {@code frontier}, which it rebuilds along the chain of bases if necessary.
+     *
+     * @param advance maps the value of the base of a segment's last frontier to the value of its first frontier
+     */
+    V getOrRebuild(int frontier, BiFunction<V, IntList, V> advance) {
+        V value = get(frontier);
+        if (value != null) {
+            return value;
         }
+        IntArrayList path = new IntArrayList();
+        for (int step = frontier; value == null; value = get(step)) {
+            path.add(step);
+            int newest = table.getNewestElement(step);
+            step = FrontierTable.isSingleton(step)
+                    ? graph.getEvent(newest).frontierBefore
+                    : FrontierTable.getSingleton(newest);
+        }
+        int distance = 1;
+        while (distance * CHECKPOINT_DISTANCE < path.size()) {
+            distance *= CHECKPOINT_DISTANCE;
+        }
+        int end = path.size();
+        for (; distance > 1; distance /= CHECKPOINT_DISTANCE) {
+            value = advance.apply(value, path.subList(distance, end));
+            putAndEvict(checkpoints, path.getInt(distance), value, MAX_CHECKPOINTS);
+            end = distance;
+        }
+        value = advance.apply(value, path.subList(0, end));
+        put(frontier, value);
+        return value;
     }
 
     void removeIf(IntPredicate isRemovedFrontier) {
         entries.keySet().removeIf(isRemovedFrontier);
+        checkpoints.keySet().removeIf(isRemovedFrontier);
+    }
+
+    private void putAndEvict(Int2ObjectLinkedOpenHashMap<V> map, int frontier, V value, int capacity) {
+        map.putAndMoveToLast(frontier, value);
+        if (map.size() > Math.min(capacity, MIN_CAPACITY + graph.size() / STATE_EVENTS_PER_ENTRY)) {
+            map.removeFirst();
+        }
     }
 }

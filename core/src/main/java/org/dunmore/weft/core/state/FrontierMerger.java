@@ -2,12 +2,14 @@ package org.dunmore.weft.core.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the maximal elements of a union of frontiers.
@@ -16,21 +18,29 @@ import org.dunmore.weft.core.collection.PersistentBitSet;
  * the union of the pasts of its inputs, and its elements are the inputs' elements outside that union.
  */
 final class FrontierMerger {
-    private static final int MAX_CACHED_PASTS = 2048;
+    private static final int MAX_CACHED_FRONTIERS = 2048;
     private static final int MAX_CACHED_WIDE_FRONTIERS = 8;
 
     private final AuthGraph graph;
     private final FrontierTable table;
     private final WorkCounter work;
-    private final FrontierCache<PersistentBitSet> pasts;
+    private final FrontierCache<Ancestry> ancestries;
     private final FrontierCache<int[]> wideElements;
+
+    /** A bit for each event index. All zero between merges. */
+    private long[] candidateWords = new long[0];
+
+    /** A frontier's past, and its elements unless it is wide. */
+    private record Ancestry(PersistentBitSet past, int @Nullable [] listedElements) {}
 
     FrontierMerger(AuthGraph graph, FrontierTable table, WorkCounter work) {
         this.graph = graph;
         this.table = table;
         this.work = work;
-        pasts = new FrontierCache<>(graph, MAX_CACHED_PASTS);
-        wideElements = new FrontierCache<>(graph, MAX_CACHED_WIDE_FRONTIERS);
+        int[] noElements = {};
+        Ancestry emptyAncestry = new Ancestry(PersistentBitSet.EMPTY, noElements);
+        ancestries = new FrontierCache<>(graph, table, MAX_CACHED_FRONTIERS, emptyAncestry);
+        wideElements = new FrontierCache<>(graph, table, MAX_CACHED_WIDE_FRONTIERS, noElements);
     }
 
     int mergeFrontiers(int[] frontiers, int count) {
@@ -38,49 +48,65 @@ final class FrontierMerger {
         if (distinctCount <= 1) {
             return distinctCount == 0 ? StateGraph.EMPTY_FRONTIER : frontiers[0];
         }
-        // Newest first: an old input is then found inside the past of the others, and its own past is not needed.
-        long[] sortKeys = new long[distinctCount];
-        for (int i = 0; i < distinctCount; i++) {
-            sortKeys[i] = (long) table.getNewestElement(frontiers[i]) << Integer.SIZE | frontiers[i];
-        }
-        Arrays.sort(sortKeys);
-        int newest = (int) sortKeys[distinctCount - 1];
-        PersistentBitSet past = getPast(newest);
-        IntArrayList inputs = IntArrayList.of(newest);
-        int[] elements = getElements(newest);
-        for (int i = distinctCount - 2; i >= 0; i--) {
-            int input = (int) sortKeys[i];
-            int[] inputElements = getElements(input);
-            work.addOperations(inputElements.length + elements.length + 10L, 5);
-            if (!isCovered(inputElements, elements, past)) {
-                past = addPast(past, input);
-                elements = mergeElements(elements, inputElements, past);
-                inputs.add(input);
+        // An old input is usually inside the past of the newest one, and its own past is then not needed.
+        int newest = findNewestFrontier(frontiers, distinctCount);
+        Ancestry ancestry = getAncestry(newest);
+        int[] newestElements = getElements(newest, ancestry);
+        int cursor = 0;
+        while (frontiers[cursor] == newest
+                || isCovered(getElements(frontiers[cursor]), newestElements, ancestry.past)) {
+            if (++cursor == distinctCount) {
+                return newest;
             }
         }
-        if (inputs.size() == 1) {
-            return newest;
+        return createMerge(IntArrayList.wrap(frontiers, distinctCount));
+    }
+
+    private int createMerge(IntArrayList inputs) {
+        PersistentBitSet.Editor past = PersistentBitSet.EMPTY.edit();
+        IntArrayList uncachedInputs = new IntArrayList();
+        int[][] inputElements = new int[inputs.size()][];
+        for (int i = 0; i < inputs.size(); i++) {
+            Ancestry input = ancestries.get(inputs.getInt(i));
+            inputElements[i] = getElements(inputs.getInt(i), input);
+            if (input == null) {
+                uncachedInputs.add(inputs.getInt(i));
+            } else {
+                past.addAll(input.past);
+                work.addOperations(1, 50);
+            }
         }
+        uncachedInputs.forEach(input -> addPast(past, input));
+        PersistentBitSet mergedPast = past.build();
+        int[] elements = findMaximalElements(inputElements, mergedPast);
         int merged = table.intern(elements, inputs);
-        pasts.put(merged, past);
-        if (elements.length > FrontierTable.MAX_LISTED_ELEMENTS) {
+        boolean isWide = elements.length > FrontierTable.MAX_LISTED_ELEMENTS;
+        ancestries.put(merged, new Ancestry(mergedPast, isWide ? null : elements));
+        if (isWide) {
             wideElements.put(merged, elements);
         }
         return merged;
     }
 
-    /** Returns the elements of a non-empty frontier, descending. The caller must not modify them. */
+    /** Returns the elements of {@code frontier}, descending. The caller must not modify them. */
     int[] getElements(int frontier) {
+        return getElements(frontier, ancestries.get(frontier));
+    }
+
+    private int[] getElements(int frontier, @Nullable Ancestry cached) {
+        if (cached != null && cached.listedElements != null) {
+            return cached.listedElements;
+        }
         if (!table.isWide(frontier)) {
             return table.getListedElements(frontier);
         }
         int[] elements = wideElements.get(frontier);
         if (elements == null) {
-            PersistentBitSet past = getPast(frontier);
+            PersistentBitSet past = getAncestry(frontier).past;
             BitSet candidates = new BitSet();
             visitInputElements(frontier, new IntOpenHashSet(), candidates::set);
-            elements = IntArrays.reverse(
-                    candidates.stream().filter(index -> !past.contains(index)).toArray());
+            elements = findMaximalElements(
+                    new int[][] {IntArrays.reverse(candidates.stream().toArray())}, past);
             wideElements.put(frontier, elements);
         }
         return elements;
@@ -89,12 +115,20 @@ final class FrontierMerger {
     /** Returns whether the event {@code index} is an element of {@code frontier} or an ancestor of one. */
     boolean includesEvent(int frontier, int index) {
         return frontier != StateGraph.EMPTY_FRONTIER
-                && isCovered(new int[] {index}, getElements(frontier), getPast(frontier));
+                && isCovered(new int[] {index}, getElements(frontier), getAncestry(frontier).past);
     }
 
     void evictFrontiers(IntPredicate isRemovedFrontier) {
-        pasts.removeIf(isRemovedFrontier);
+        ancestries.removeIf(isRemovedFrontier);
         wideElements.removeIf(isRemovedFrontier);
+    }
+
+    private int findNewestFrontier(int[] frontiers, int count) {
+        long maximum = 0;
+        for (int i = 0; i < count; i++) {
+            maximum = Math.max(maximum, (long) table.getNewestElement(frontiers[i]) << Integer.SIZE | frontiers[i]);
+        }
+        return (int) maximum;
     }
 
     /** Moves the distinct non-empty frontiers to the start of {@code frontiers} and returns their number. */
@@ -115,7 +149,8 @@ final class FrontierMerger {
     }
 
     /** Returns whether every candidate is in {@code elements} or in {@code past}. Both arrays are descending. */
-    private static boolean isCovered(int[] candidates, int[] elements, PersistentBitSet past) {
+    private boolean isCovered(int[] candidates, int[] elements, PersistentBitSet past) {
+        work.addOperations(candidates.length + elements.length + 30L, 2);
         int cursor = 0;
         for (int candidate : candidates) {
             while (cursor < elements.length - 1 && elements[cursor] > candidate) {
@@ -128,42 +163,46 @@ final class FrontierMerger {
         return true;
     }
 
-    private static int[] mergeElements(int[] left, int[] right, PersistentBitSet past) {
-        int[] merged = new int[left.length + right.length];
-        int count = 0;
-        int leftCursor = 0;
-        int rightCursor = 0;
-        while (leftCursor < left.length || rightCursor < right.length) {
-            int leftElement = leftCursor < left.length ? left[leftCursor] : -1;
-            int rightElement = rightCursor < right.length ? right[rightCursor] : -1;
-            int element = Math.max(leftElement, rightElement);
-            leftCursor += leftElement == element ? 1 : 0;
-            rightCursor += rightElement == element ? 1 : 0;
-            if (leftElement == rightElement || !past.contains(element)) {
-                merged[count++] = element;
+    /** Returns, descending, the elements of the descending arrays {@code inputs} that are not in {@code past}. */
+    private int[] findMaximalElements(int[][] inputs, PersistentBitSet past) {
+        candidateWords = LongArrays.grow(candidateWords, graph.size() / Long.SIZE + 1);
+        long[] words = candidateWords;
+        int lowestWord = Integer.MAX_VALUE;
+        int highestWord = 0;
+        for (int[] input : inputs) {
+            highestWord = Math.max(highestWord, input[0] >>> 6);
+            lowestWord = Math.min(lowestWord, input[input.length - 1] >>> 6);
+            for (int index : input) {
+                words[index >>> 6] |= 1L << index;
             }
+            work.addOperations(input.length, 3);
         }
-        return Arrays.copyOf(merged, count);
+        work.addOperations(highestWord - lowestWord + 300L, 1);
+        IntArrayList elements = new IntArrayList(inputs[0].length + inputs.length);
+        for (int word = highestWord; word >= lowestWord; word--) {
+            long bits = words[word] == 0 ? 0 : words[word] & ~past.getWord(word);
+            for (; bits != 0; bits ^= Long.highestOneBit(bits)) {
+                elements.add(word * Long.SIZE + Long.SIZE - 1 - Long.numberOfLeadingZeros(bits));
+            }
+            words[word] = 0;
+        }
+        return elements.toIntArray();
     }
 
-    private PersistentBitSet getPast(int frontier) {
-        PersistentBitSet past = pasts.get(frontier);
-        if (past == null) {
-            past = addPast(PersistentBitSet.EMPTY, frontier);
-            pasts.put(frontier, past);
-        }
-        return past;
+    private Ancestry getAncestry(int frontier) {
+        return ancestries.getOrRebuild(frontier, this::deriveAncestry);
     }
 
-    /** Returns the union of {@code knownPast} and the past of {@code frontier}. */
-    private PersistentBitSet addPast(PersistentBitSet knownPast, int frontier) {
-        PersistentBitSet.Editor past = knownPast.edit();
+    private Ancestry deriveAncestry(Ancestry base, IntList path) {
+        int frontier = path.getInt(0);
+        PersistentBitSet.Editor past = base.past.edit();
+        addPast(past, frontier);
+        return new Ancestry(past.build(), table.isWide(frontier) ? null : table.getListedElements(frontier));
+    }
+
+    /** Adds the past of {@code frontier} to {@code past}, which holds the ancestors of each of its events. */
+    private void addPast(PersistentBitSet.Editor past, int frontier) {
         work.addOperations(1, 200);
-        PersistentBitSet cachedPast = pasts.get(frontier);
-        if (cachedPast != null) {
-            past.addAll(cachedPast);
-            return past.build();
-        }
         // The search stops at cached pasts and at known ancestors. Its stack holds frontiers that are in the past.
         IntArrayList stack = new IntArrayList();
         IntOpenHashSet visitedInputs = new IntOpenHashSet(0);
@@ -179,16 +218,15 @@ final class FrontierMerger {
         };
         while (!stack.isEmpty()) {
             int ancestor = stack.popInt();
-            PersistentBitSet ancestorPast = pasts.get(ancestor);
-            if (ancestorPast != null) {
-                past.addAll(ancestorPast);
-                work.addOperations(1, 100);
-                visitInputElements(ancestor, visitedInputs, past::add);
-            } else if (ancestor != StateGraph.EMPTY_FRONTIER) {
+            Ancestry cached = ancestries.get(ancestor);
+            if (cached == null) {
                 visitInputElements(ancestor, visitedInputs, addAncestor);
+            } else if (visitedInputs.add(ancestor)) {
+                past.addAll(cached.past);
+                work.addOperations(1, 50);
+                visitElements(getElements(ancestor, cached), past::add);
             }
         }
-        return past.build();
     }
 
     /**

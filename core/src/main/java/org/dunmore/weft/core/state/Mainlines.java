@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The tree that power levels events form through their auth events, with skew-binary jump pointers. */
 final class Mainlines {
@@ -12,6 +13,12 @@ final class Mainlines {
         final int depth;
         final Node parent;
         final Node jump;
+
+        /** The last node that this one was compared with, and the result. A resolution repeats few comparisons. */
+        @Nullable
+        Node comparedNode;
+
+        int sharedCount;
 
         Node() {
             depth = 0;
@@ -48,9 +55,17 @@ final class Mainlines {
     /** Returns the number of events that the mainlines of two power levels events share. Either may be NONE. */
     @SuppressWarnings("ReferenceEquality")
     int countSharedEvents(int leftIndex, int rightIndex) {
+        Node left = nodes.get(leftIndex);
         Node right = nodes.get(rightIndex);
-        Node left = nodes.get(leftIndex).findAncestor(right.depth);
-        right = right.findAncestor(left.depth);
+        if (left.comparedNode != right) {
+            left.comparedNode = right;
+            left.sharedCount = findCommonDepth(left.findAncestor(right.depth), right.findAncestor(left.depth));
+        }
+        return left.sharedCount;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static int findCommonDepth(Node left, Node right) {
         while (left != right) {
             boolean canJump = left.jump != right.jump;
             left = canJump ? left.jump : left.parent;

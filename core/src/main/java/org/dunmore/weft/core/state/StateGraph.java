@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.AuthRules;
-import org.dunmore.weft.core.auth.PowerLevelBounds;
+import org.dunmore.weft.core.auth.MessageRestrictions;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateChangeParser;
@@ -44,9 +44,9 @@ public final class StateGraph {
     private final StateStore states;
 
     /** Covers the committed events only, so that a rollback leaves nothing in it. */
-    private final PowerLevelBounds committedBounds = new PowerLevelBounds();
+    private final MessageRestrictions committedRestrictions = new MessageRestrictions();
 
-    private PowerLevelBounds uncommittedBounds = new PowerLevelBounds();
+    private MessageRestrictions uncommittedRestrictions = new MessageRestrictions();
     private int blockCount;
     private int committedKeyCount = keys.size();
     private int committedEventCount;
@@ -117,7 +117,7 @@ public final class StateGraph {
         states.addEvent(added, stateBefore);
         if (isPowerLevelsEvent(added.index)) {
             mainlines.addEvent(added.index);
-            addToBounds(added.index, uncommittedBounds);
+            addRestrictions(added.index, uncommittedRestrictions);
         }
         return FrontierTable.getSingleton(added.index);
     }
@@ -164,7 +164,7 @@ public final class StateGraph {
         frontierTable.truncate(committedFrontierCount);
         graph.truncate(committedEventCount);
         keys.truncate(committedKeyCount);
-        uncommittedBounds = new PowerLevelBounds();
+        uncommittedRestrictions = new MessageRestrictions();
     }
 
     /** Returns the work done since construction, in deterministic units of about one microsecond. */
@@ -181,10 +181,10 @@ public final class StateGraph {
     private void markCommitted() {
         for (int index = committedEventCount; index < graph.size(); index++) {
             if (isPowerLevelsEvent(index)) {
-                addToBounds(index, committedBounds);
+                addRestrictions(index, committedRestrictions);
             }
         }
-        uncommittedBounds = new PowerLevelBounds();
+        uncommittedRestrictions = new MessageRestrictions();
         committedKeyCount = keys.size();
         committedEventCount = graph.size();
         committedFrontierCount = frontierTable.size();
@@ -194,8 +194,8 @@ public final class StateGraph {
         return graph.getKeyIndex(index) == StateKeyTable.POWER_LEVELS_INDEX;
     }
 
-    private void addToBounds(int index, PowerLevelBounds bounds) {
-        bounds.addLevels(
+    private void addRestrictions(int index, MessageRestrictions restrictions) {
+        restrictions.addLevels(
                 graph.getPowerLevels(index),
                 graph.getPowerLevels(graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE)));
     }
@@ -208,9 +208,8 @@ public final class StateGraph {
             return violation;
         }
         requireNonNull(sender);
-        // The bounds always include level 0 on both sides, so passing each of the two implies passing their union.
-        if (committedBounds.permitsMessage(sender, body.type())
-                && uncommittedBounds.permitsMessage(sender, body.type())) {
+        if (!committedRestrictions.restrictsMessage(sender, body.type())
+                && !uncommittedRestrictions.restrictsMessage(sender, body.type())) {
             return null;
         }
         StateEvent levelsEvent = states.getEvent(frontier, StateKeyTable.POWER_LEVELS_INDEX);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
@@ -18,16 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Provides the state of every frontier.
  *
- * <p>A state is its <em>base</em> plus a delta. The base of a singleton is the frontier before its event. The base of
- * any other frontier is the singleton of its newest element, and its delta is stored once a state event follows it. So
- * a state that left the cache is rebuilt without resolving its history again.
+ * <p>A state is the state of its frontier's base (see {@link FrontierCache}) plus a delta. The delta of a frontier with
+ * several elements is stored once a state event follows it. So a state that left the cache is rebuilt without resolving
+ * its history again.
  */
 final class StateStore {
     private static final int MAX_CACHED_STATES = 1024;
-    private static final int MAX_CHECKPOINTS = 32;
-
-    /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
-    private static final int CHECKPOINT_DISTANCE = 8;
 
     private final KeyValueStore store;
     private final int roomNumber;
@@ -37,7 +34,6 @@ final class StateStore {
     private final StateResolver resolver;
     private final WorkCounter work;
     private final FrontierCache<RoomState> states;
-    private final FrontierCache<RoomState> checkpoints;
     private final Int2ObjectLinkedOpenHashMap<byte[]> uncommittedDeltas = new Int2ObjectLinkedOpenHashMap<>();
 
     /** The frontiers that precede a state event. Those that are not singletons have a delta. */
@@ -58,14 +54,15 @@ final class StateStore {
         this.merger = merger;
         this.resolver = resolver;
         this.work = work;
-        states = new FrontierCache<>(graph, MAX_CACHED_STATES);
-        checkpoints = new FrontierCache<>(graph, MAX_CHECKPOINTS);
+        states = new FrontierCache<>(graph, table, MAX_CACHED_STATES, RoomState.EMPTY);
     }
 
     RoomState getState(int frontier) {
-        RoomState state = findCachedState(frontier);
-        if (state == null) {
-            state = isRebuildable(frontier) ? rebuildState(frontier) : resolveFrontier(frontier);
+        RoomState state = states.get(frontier);
+        if (state == null && isRebuildable(frontier)) {
+            state = states.getOrRebuild(frontier, this::applyDeltas);
+        } else if (state == null) {
+            state = resolveFrontier(frontier);
             states.put(frontier, state);
         }
         return state;
@@ -74,7 +71,7 @@ final class StateStore {
     /** Returns the event for {@code keyIndex} in the state of {@code frontier}. Resolves only if it is conflicted. */
     @Nullable
     StateEvent getEvent(int frontier, int keyIndex) {
-        RoomState state = findCachedState(frontier);
+        RoomState state = states.get(frontier);
         if (state == null && !FrontierTable.isSingleton(frontier) && !table.isWide(frontier)) {
             StateEvent event = findUnconflictedEvent(table.getListedElements(frontier), keyIndex);
             if (event != null) {
@@ -128,7 +125,6 @@ final class StateStore {
         uncommittedDeltas.keySet().forEach(followedFrontiers::clear);
         uncommittedDeltas.clear();
         states.removeIf(isRemovedFrontier);
-        checkpoints.removeIf(isRemovedFrontier);
     }
 
     private RoomState getStateAfter(int eventIndex) {
@@ -141,11 +137,6 @@ final class StateStore {
                 || followedFrontiers.get(frontier);
     }
 
-    private @Nullable RoomState findCachedState(int frontier) {
-        RoomState state = frontier == StateGraph.EMPTY_FRONTIER ? RoomState.EMPTY : states.get(frontier);
-        return state != null ? state : checkpoints.get(frontier);
-    }
-
     private RoomState resolveFrontier(int frontier) {
         int[] elements = merger.getElements(frontier);
         RoomState[] inputs = new RoomState[elements.length];
@@ -156,36 +147,16 @@ final class StateStore {
         return resolver.resolveStates(inputs);
     }
 
-    private RoomState rebuildState(int frontier) {
-        IntArrayList path = new IntArrayList();
-        RoomState state = null;
-        for (int step = frontier; state == null; state = findCachedState(step)) {
-            path.add(step);
-            int newest = table.getNewestElement(step);
-            step = FrontierTable.isSingleton(step)
-                    ? graph.getEvent(newest).frontierBefore
-                    : FrontierTable.getSingleton(newest);
-        }
-        int checkpointDistance = 1;
-        while (checkpointDistance * CHECKPOINT_DISTANCE < path.size()) {
-            checkpointDistance *= CHECKPOINT_DISTANCE;
-        }
+    private RoomState applyDeltas(RoomState base, IntList frontiers) {
         IntOpenHashSet toggled = new IntOpenHashSet();
-        for (int distance = path.size() - 1; distance >= 0; distance--) {
-            visitDelta(path.getInt(distance), index -> {
-                work.addOperations(1, 40);
-                if (!toggled.add(index)) {
-                    toggled.remove(index);
-                }
-            });
-            if (distance == checkpointDistance) {
-                state = state.toggleEvents(new IntArrayList(toggled), graph);
-                toggled.clear();
-                checkpoints.put(path.getInt(distance), state);
-                checkpointDistance /= CHECKPOINT_DISTANCE;
+        IntConsumer toggleEvent = index -> {
+            work.addOperations(1, 40);
+            if (!toggled.add(index)) {
+                toggled.remove(index);
             }
-        }
-        return state.toggleEvents(new IntArrayList(toggled), graph);
+        };
+        frontiers.forEach(frontier -> visitDelta(frontier, toggleEvent));
+        return base.toggleEvents(new IntArrayList(toggled), graph);
     }
 
     /** Visits the events that are in exactly one of the states of {@code frontier} and of its base. */
