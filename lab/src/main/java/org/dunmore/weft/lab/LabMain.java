@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import org.dunmore.weft.lab.cluster.ClusterCommand;
 import org.dunmore.weft.lab.demo.DemoCommand;
+import org.dunmore.weft.lab.scenario.ScenarioCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,7 +14,7 @@ import picocli.CommandLine.ScopeType;
         name = "weft",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {DemoCommand.class, ClusterCommand.class})
+        subcommands = {DemoCommand.class, ScenarioCommand.class, ClusterCommand.class})
 public final class LabMain {
     private LabMain() {}
 

@@ -26,7 +26,17 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
         if (password != null) {
             body.put("password", password);
         }
-        return endpoint.sendRequest(HttpMethod.POST, PREFIX + "/register", null, encodeJson(body))
+        return requestLogin(endpoint, "/register", body);
+    }
+
+    public static CompletableFuture<MatrixClient> logInUser(HttpEndpoint endpoint, String username, String password) {
+        ObjectNode body = createObject().put("type", "m.login.password").put("password", password);
+        body.putObject("identifier").put("type", "m.id.user").put("user", username);
+        return requestLogin(endpoint, "/login", body);
+    }
+
+    private static CompletableFuture<MatrixClient> requestLogin(HttpEndpoint endpoint, String path, JsonNode body) {
+        return endpoint.sendRequest(HttpMethod.POST, PREFIX + path, null, encodeJson(body))
                 .thenApply(JsonMapper.shared()::readTree)
                 .thenApply(response -> new MatrixClient(
                         endpoint,
@@ -45,6 +55,15 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
     /** Returns the same login on another connection pool. */
     public MatrixClient withEndpoint(HttpEndpoint other) {
         return new MatrixClient(other, userId, accessToken);
+    }
+
+    /** Returns whether the server knows the access token. */
+    public CompletableFuture<Boolean> checkLogin() {
+        return getBytes("/account/whoami")
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure -> HttpStatusException.getStatus(failure) == 401
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Creates a public room with shared history and returns its ID. */

@@ -1,0 +1,164 @@
+package org.dunmore.weft.lab.load;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.lab.matrix.HttpStatusException;
+import org.dunmore.weft.lab.matrix.MatrixClient;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Sends events through the client API, retries messages, and records each outcome. Thread-safe. */
+public final class EventSender {
+    private static final long RETRY_WINDOW_MICROS = 10_000_000;
+    private static final int RETRY_DELAY_MS = 250;
+    private static final int FORBIDDEN = 403;
+
+    public enum Outcome {
+        CONFIRMED,
+        REFUSED,
+        UNCONFIRMED
+    }
+
+    enum Source {
+        LOAD,
+        FILL,
+        MODERATION
+    }
+
+    /** A state event if {@code stateKey} is not null. */
+    record Request(
+            Source source,
+            int room,
+            int user,
+            String type,
+            @Nullable String stateKey,
+            JsonNode content,
+            long scheduledMicros) {}
+
+    private final Accounts accounts;
+    private final RunClock clock;
+    private final RecordFile file;
+    private final SendLedger ledger;
+    private final LatencyRecorder latencies;
+    private final GapMeter gapMeter;
+    private final AtomicLong transactionCount = new AtomicLong();
+    private final Map<String, Long> outcomeCounts = new ConcurrentHashMap<>();
+
+    public EventSender(
+            Accounts accounts,
+            RunClock clock,
+            RecordFile file,
+            SendLedger ledger,
+            LatencyRecorder latencies,
+            GapMeter gapMeter) {
+        this.accounts = accounts;
+        this.clock = clock;
+        this.file = file;
+        this.ledger = ledger;
+        this.latencies = latencies;
+        this.gapMeter = gapMeter;
+    }
+
+    /** Returns counts under keys such as {@code fill_confirmed}. */
+    public Map<String, Long> getOutcomeCounts() {
+        return outcomeCounts;
+    }
+
+    CompletableFuture<Outcome> sendEvent(Request request) {
+        Send send = new Send(request);
+        send.startAttempt();
+        return send.result;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches result.
+    private final class Send {
+        final Request request;
+        final int server;
+        final String transactionId = "t" + transactionCount.incrementAndGet();
+        final long sentMicros = clock.getMicros();
+        final CompletableFuture<Outcome> result = new CompletableFuture<>();
+        int attemptCount;
+
+        Send(Request request) {
+            this.request = request;
+            server = accounts.getPopulation().getServerOf(request.user);
+        }
+
+        void startAttempt() {
+            attemptCount++;
+            MatrixClient client = accounts.getClient(request.user);
+            String roomId = accounts.getRoomId(request.room);
+            CompletableFuture<String> response = request.stateKey == null
+                    ? client.sendMessage(roomId, transactionId, request.content)
+                    : client.sendState(roomId, request.type, request.stateKey, request.content);
+            response.whenComplete((eventId, failure) -> {
+                try {
+                    if (failure == null) {
+                        handleConfirmation(eventId);
+                    } else {
+                        handleFailure(failure, client);
+                    }
+                } catch (RuntimeException exception) {
+                    result.completeExceptionally(exception);
+                }
+            });
+        }
+
+        void handleConfirmation(String eventId) {
+            long nowMicros = clock.getMicros();
+            if (accounts.getPopulation().isHonest(server)) {
+                ledger.addConfirmation(new SendLedger.Confirmation(
+                        request.room, server, EventId.parse(eventId), sentMicros, nowMicros));
+                gapMeter.recordEvent(
+                        request.room,
+                        request.stateKey == null
+                                ? request.content.path("body").asString()
+                                : request.content.toString());
+            }
+            if (request.source == Source.LOAD) {
+                latencies.recordLatency(
+                        LatencyRecorder.Metric.CONFIRM, server, server, request.scheduledMicros, nowMicros);
+            }
+            recordOutcome(Outcome.CONFIRMED, "event_id", eventId);
+        }
+
+        void handleFailure(Throwable failure, MatrixClient client) {
+            boolean isForbidden = HttpStatusException.getStatus(failure) == FORBIDDEN;
+            if (!isForbidden && request.stateKey == null && clock.getMicros() - sentMicros < RETRY_WINDOW_MICROS) {
+                client.endpoint().getEventLoop().schedule(this::startAttempt, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+            } else {
+                Outcome outcome = isForbidden && attemptCount == 1 ? Outcome.REFUSED : Outcome.UNCONFIRMED;
+                recordOutcome(outcome, "error", String.valueOf(failure.getMessage()));
+            }
+        }
+
+        void recordOutcome(Outcome outcome, String field, String value) {
+            String sourceName = request.source.name().toLowerCase(Locale.ROOT);
+            String outcomeName = outcome.name().toLowerCase(Locale.ROOT);
+            file.writeRecord(MatrixClient.createObject()
+                    .put("room", request.room)
+                    .put("server", server)
+                    .put("sender", accounts.getUserId(request.user))
+                    .put("type", request.type)
+                    .put(
+                            request.stateKey == null ? "transaction_id" : "state_key",
+                            Objects.requireNonNullElse(request.stateKey, transactionId))
+                    .put("source", sourceName)
+                    .put("scheduled_ms", request.scheduledMicros / 1000)
+                    .put("sent_ms", sentMicros / 1000)
+                    .put("completed_ms", clock.getMicros() / 1000)
+                    .put("attempt_count", attemptCount)
+                    .put("outcome", outcomeName)
+                    .put(field, value)
+                    .set("content", request.content));
+            outcomeCounts.merge(sourceName + "_" + outcomeName, 1L, Long::sum);
+            result.complete(outcome);
+        }
+    }
+}

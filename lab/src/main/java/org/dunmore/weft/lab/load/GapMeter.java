@@ -1,0 +1,92 @@
+package org.dunmore.weft.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayOutputStream;
+import java.util.BitSet;
+
+/** Measures the events that this host's servers confirmed in rooms that a cut divided. Thread-safe. */
+public final class GapMeter {
+    private static final int ZSTD_LEVEL = 3;
+
+    /** Twice the window of zstd level 3, so that compressing in blocks costs under 1%. */
+    private static final int BLOCK_BYTES = 4 << 20;
+
+    /**
+     * The events of one split.
+     *
+     * @param liveEventCount the events confirmed in the straddling rooms while they were not divided
+     * @param straddlingRoomCount the rooms that were divided at some time
+     */
+    public record Gap(
+            long missingEventCount,
+            long bodyBytes,
+            long compressedBodyBytes,
+            long liveEventCount,
+            int straddlingRoomCount) {}
+
+    private final Population population;
+    private final ByteArrayOutputStream block = new ByteArrayOutputStream();
+    private final BitSet dividedRooms = new BitSet();
+    private final BitSet straddlingRooms = new BitSet();
+    private long missingEventCount;
+    private long bodyBytes;
+    private long compressedBodyBytes;
+    private long liveEventCount;
+
+    public GapMeter(Population population) {
+        this.population = population;
+    }
+
+    public synchronized void changeTopology(Topology topology) {
+        for (Population.Room room : population.rooms()) {
+            dividedRooms.set(room.index(), topology.findGroups(room.servers()).size() > 1);
+        }
+        straddlingRooms.or(dividedRooms);
+    }
+
+    synchronized void recordEvent(int room, String body) {
+        if (dividedRooms.get(room)) {
+            missingEventCount++;
+            block.writeBytes((body + "\n").getBytes(UTF_8));
+        } else if (straddlingRooms.get(room)) {
+            liveEventCount++;
+        }
+    }
+
+    /** Compresses the buffered bodies if they fill a block. Separate from recording, to stay off the event loops. */
+    void compressFullBlock() {
+        compressBlock(BLOCK_BYTES);
+    }
+
+    /** Returns the gap since the last reset. Resets the meter unless a room is still divided. */
+    public Gap takeGap() {
+        compressBlock(1);
+        synchronized (this) {
+            Gap gap = new Gap(
+                    missingEventCount, bodyBytes, compressedBodyBytes, liveEventCount, straddlingRooms.cardinality());
+            if (dividedRooms.isEmpty()) {
+                missingEventCount = bodyBytes = compressedBodyBytes = liveEventCount = 0;
+                straddlingRooms.clear();
+            }
+            return gap;
+        }
+    }
+
+    private void compressBlock(int minimumBytes) {
+        byte[] bodies;
+        synchronized (this) {
+            if (block.size() < minimumBytes) {
+                return;
+            }
+            bodies = block.toByteArray();
+            block.reset();
+        }
+        int compressedBytes = Zstd.compress(bodies, ZSTD_LEVEL).length;
+        synchronized (this) {
+            bodyBytes += bodies.length;
+            compressedBodyBytes += compressedBytes;
+        }
+    }
+}

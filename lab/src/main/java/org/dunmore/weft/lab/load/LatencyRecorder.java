@@ -1,0 +1,94 @@
+package org.dunmore.weft.lab.load;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Histograms of latency in microseconds from a message's scheduled time, by the phase in which it was scheduled. A
+ * sample counts only if its two servers were linked from then until now: delay across a cut is heal time.
+ */
+public final class LatencyRecorder {
+    private static final long FIRST_SECONDS_MICROS = 5_000_000;
+
+    public enum Phase {
+        NORMAL,
+        SPLIT,
+        /** From a fault's end until the next await's end, between servers that the fault had not separated. */
+        HEAL,
+        /** The part of {@link #SPLIT} within five seconds of its start. */
+        SPLIT_FIRST_SECONDS,
+        /** As {@link #HEAL}, between servers that the fault had separated. */
+        HEAL_ACROSS_CUT
+    }
+
+    public enum Metric {
+        CONFIRM,
+        DELIVERY
+    }
+
+    /** {@code phaseStartMicros} and {@code beforePhase} describe the first epoch of a run of equal phases. */
+    private record Epoch(
+            long startMicros,
+            Topology topology,
+            Phase phase,
+            long phaseStartMicros,
+            Topology beforePhase,
+            @Nullable Epoch previous) {}
+
+    private final RunClock clock;
+    private final Histogram[][] histograms = new Histogram[Metric.values().length][Phase.values().length];
+    private volatile Epoch current;
+
+    public LatencyRecorder(RunClock clock, Topology topology) {
+        this.clock = clock;
+        current = new Epoch(Long.MIN_VALUE, topology, Phase.NORMAL, 0, topology, null);
+        for (Histogram[] row : histograms) {
+            Arrays.setAll(row, _ -> new ConcurrentHistogram(3));
+        }
+    }
+
+    /** Starts an epoch. {@code addsDrops} is true for a cut or a block. */
+    public void changeTopology(Topology topology, boolean addsDrops) {
+        Epoch epoch = current;
+        Phase phase = addsDrops ? Phase.SPLIT : epoch.phase;
+        startEpoch(topology, topology.hasLinkAbsentFrom(epoch.topology) ? Phase.HEAL : phase);
+    }
+
+    public void finishHeal() {
+        Topology topology = current.topology;
+        startEpoch(topology, topology.hasDrops() ? Phase.SPLIT : Phase.NORMAL);
+    }
+
+    private void startEpoch(Topology topology, Phase phase) {
+        long now = clock.getMicros();
+        Epoch epoch = current;
+        current = phase == epoch.phase
+                ? new Epoch(now, topology, phase, epoch.phaseStartMicros, epoch.beforePhase, epoch)
+                : new Epoch(now, topology, phase, now, epoch.topology, epoch);
+    }
+
+    void recordLatency(Metric metric, int origin, int receiver, long scheduledMicros, long nowMicros) {
+        Epoch epoch = current;
+        while (epoch.topology.isLinked(origin, receiver) && epoch.startMicros > scheduledMicros) {
+            epoch = requireNonNull(epoch.previous);
+        }
+        if (!epoch.topology.isLinked(origin, receiver)) {
+            return;
+        }
+        long latencyMicros = Math.max(0, nowMicros - scheduledMicros);
+        boolean isAcrossCut = epoch.phase == Phase.HEAL && !epoch.beforePhase.isLinked(origin, receiver);
+        getHistogram(metric, isAcrossCut ? Phase.HEAL_ACROSS_CUT : epoch.phase).recordValue(latencyMicros);
+        if (epoch.phase == Phase.SPLIT && scheduledMicros - epoch.phaseStartMicros < FIRST_SECONDS_MICROS) {
+            getHistogram(metric, Phase.SPLIT_FIRST_SECONDS).recordValue(latencyMicros);
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The ordinals never leave this class.
+    public Histogram getHistogram(Metric metric, Phase phase) {
+        return histograms[metric.ordinal()][phase.ordinal()];
+    }
+}

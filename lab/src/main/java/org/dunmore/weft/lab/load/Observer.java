@@ -1,0 +1,120 @@
+package org.dunmore.weft.lab.load;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.dunmore.weft.core.event.EventId;
+
+/** What one server's observer has received through {@code /sync}. Thread-safe. */
+public final class Observer {
+    private static final long PROGRESS_INTERVAL_MS = 1000;
+
+    private static final class Timeline {
+        final IntArrayList eventIndexes = new IntArrayList();
+        final List<Map<String, Object>> gaps = new ArrayList<>();
+        final List<long[]> progress = new ArrayList<>();
+
+        /** The events before this offset came from a disk that has been replaced. */
+        int currentDiskOffset;
+
+        boolean isContinuous = true;
+    }
+
+    private final int server;
+    private final EventTable table;
+    private final Map<Integer, Timeline> timelines = new TreeMap<>();
+    private final BitSet receivedIndexes = new BitSet();
+
+    Observer(int server, EventTable table) {
+        this.server = server;
+        this.table = table;
+    }
+
+    synchronized void appendTimeline(int room, SyncResponse.Timeline page, boolean isInitial, long timeMs) {
+        Timeline timeline = getTimeline(room);
+        if (isInitial || page.limited()) {
+            timeline.gaps.add(Map.of(
+                    "offset",
+                    timeline.eventIndexes.size(),
+                    "time_ms",
+                    timeMs,
+                    "reason",
+                    isInitial ? "initial" : "limited"));
+            timeline.isContinuous &= isInitial;
+        }
+        for (EventTable.Entry event : page.events()) {
+            timeline.eventIndexes.add(event.index());
+            receivedIndexes.set(event.firstIndex());
+        }
+        if (timeline.progress.isEmpty()
+                || timeline.progress.getLast()[0] / PROGRESS_INTERVAL_MS < timeMs / PROGRESS_INTERVAL_MS) {
+            timeline.progress.add(new long[] {timeMs, timeline.eventIndexes.size()});
+        }
+    }
+
+    /** Stops treating received events as proof that the server holds them. */
+    synchronized void handleDiskReplacement() {
+        receivedIndexes.clear();
+        for (Timeline timeline : timelines.values()) {
+            timeline.currentDiskOffset = timeline.eventIndexes.size();
+            timeline.isContinuous = false;
+        }
+    }
+
+    public boolean hasReceived(EventId id) {
+        int index = table.findFirstIndex(id);
+        synchronized (this) {
+            return index >= 0 && receivedIndexes.get(index);
+        }
+    }
+
+    /** Returns whether {@code /sync} must deliver every event of {@code room} since set-up. */
+    public synchronized boolean isContinuous(int room) {
+        return getTimeline(room).isContinuous;
+    }
+
+    /** Returns the last received event of each of {@code origins}, except load messages from {@code beforeMicros} on. */
+    public List<EventId> findLastEvents(int room, Set<Integer> origins, long beforeMicros) {
+        IntList indexes;
+        synchronized (this) {
+            Timeline timeline = getTimeline(room);
+            indexes = new IntArrayList(
+                    timeline.eventIndexes.subList(timeline.currentDiskOffset, timeline.eventIndexes.size()));
+        }
+        IntSet remainingOrigins = new IntOpenHashSet(origins);
+        List<EventId> lastEvents = new ArrayList<>();
+        for (EventTable.Entry event : table.getEntries(indexes).reversed()) {
+            if (event.scheduledMicros() < beforeMicros && remainingOrigins.remove(event.origin())) {
+                lastEvents.add(event.id());
+            }
+        }
+        return lastEvents;
+    }
+
+    public synchronized void writeTimelines(RecordFile file, String userId) {
+        timelines.forEach((room, timeline) -> file.writeRecord(Map.of(
+                "server",
+                server,
+                "room",
+                room,
+                "user",
+                userId,
+                "gaps",
+                timeline.gaps,
+                "progress",
+                timeline.progress,
+                "event_index_deltas",
+                RecordFile.encodeDeltas(timeline.eventIndexes))));
+    }
+
+    private Timeline getTimeline(int room) {
+        return timelines.computeIfAbsent(room, _ -> new Timeline());
+    }
+}

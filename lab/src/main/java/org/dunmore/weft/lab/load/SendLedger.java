@@ -1,0 +1,50 @@
+package org.dunmore.weft.lab.load;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.event.EventId;
+
+/** The events that this host's honest servers confirmed, by origin and room. Thread-safe. */
+public final class SendLedger {
+    public record Confirmation(int room, int origin, EventId id, long sentMicros, long confirmedMicros) {}
+
+    private record Chain(int room, int origin) {}
+
+    /** Each list is in order of confirmation. */
+    private final Map<Chain, List<Confirmation>> chains = new HashMap<>();
+
+    synchronized void addConfirmation(Confirmation confirmation) {
+        chains.computeIfAbsent(new Chain(confirmation.room, confirmation.origin), _ -> new ArrayList<>())
+                .add(confirmation);
+    }
+
+    /** Removes the events of {@code origins}, whose disks no longer prove that any server holds them. */
+    public synchronized void removeOrigins(Set<Integer> origins) {
+        chains.keySet().removeIf(chain -> origins.contains(chain.origin));
+    }
+
+    /**
+     * Returns, for each origin and room, every event that can be the last in its chain among those confirmed before
+     * {@code beforeMicros}. A client cannot know the order of concurrent sends, so only an event that was confirmed
+     * before another was sent is left out.
+     */
+    public synchronized List<Confirmation> findLastEvents(long beforeMicros) {
+        List<Confirmation> lastEvents = new ArrayList<>();
+        for (List<Confirmation> chain : chains.values()) {
+            long latestSentMicros = Long.MIN_VALUE;
+            for (Confirmation confirmation : chain.reversed()) {
+                if (confirmation.confirmedMicros < latestSentMicros) {
+                    break;
+                }
+                if (confirmation.confirmedMicros < beforeMicros) {
+                    lastEvents.add(confirmation);
+                    latestSentMicros = Math.max(latestSentMicros, confirmation.sentMicros);
+                }
+            }
+        }
+        return lastEvents;
+    }
+}

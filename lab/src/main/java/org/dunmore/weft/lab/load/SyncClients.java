@@ -1,0 +1,156 @@
+package org.dunmore.weft.lab.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.lab.matrix.HttpEndpoint;
+import org.dunmore.weft.lab.matrix.MatrixClient;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a long-polling {@code /sync} open for some users of each honest server on this host. */
+public final class SyncClients implements AutoCloseable {
+    private static final int LONG_POLL_MS = 30_000;
+    private static final int RETRY_DELAY_MS = 200;
+
+    /** Bounds what reading a large gap takes from servers on the same host. */
+    private static final int CORES_PER_THREAD = 4;
+
+    private final EventLoopGroup eventLoops = HttpEndpoint.createEventLoops(
+            "sync", Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD));
+    private final Accounts accounts;
+    private final EventTable table;
+    private final LatencyRecorder latencies;
+    private final RunClock clock;
+    private final Map<Integer, Observer> observers = new TreeMap<>();
+    private final Set<String> errors = ConcurrentHashMap.newKeySet();
+    private int clientCount;
+
+    public SyncClients(Accounts accounts, EventTable table, LatencyRecorder latencies, RunClock clock) {
+        this.accounts = accounts;
+        this.table = table;
+        this.latencies = latencies;
+        this.clock = clock;
+    }
+
+    /** Starts the first {@code clientsPerServer} users of each server, and returns after their initial syncs. */
+    public void startClients(int clientsPerServer) {
+        List<CompletableFuture<Void>> initialSyncs = new ArrayList<>();
+        for (int server : accounts.listHonestLocalServers()) {
+            Observer observer = new Observer(server, table);
+            observers.put(server, observer);
+            List<Integer> users = accounts.getPopulation().listUsersOf(server);
+            HttpEndpoint endpoint =
+                    new HttpEndpoint(eventLoops, accounts.getServer(server).clientUrl(), users.size());
+            for (int user : users.subList(0, Math.min(clientsPerServer, users.size()))) {
+                Client client = new Client(server, user, endpoint, user == server ? observer : null);
+                initialSyncs.add(client.initialSync);
+                client.requestEvents();
+            }
+        }
+        initialSyncs.forEach(CompletableFuture::join);
+        clientCount = initialSyncs.size();
+    }
+
+    public int getClientCount() {
+        return clientCount;
+    }
+
+    public Observer getObserver(int server) {
+        return requireNonNull(observers.get(server));
+    }
+
+    public void handleDiskReplacement(Set<Integer> servers) {
+        servers.stream().filter(observers::containsKey).map(this::getObserver).forEach(Observer::handleDiskReplacement);
+    }
+
+    /** Describes the responses that could not be read. Each ended its client. */
+    public Set<String> getErrors() {
+        return errors;
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // handleResponse catches every failure.
+    private final class Client {
+        final int server;
+        final int user;
+        final HttpEndpoint endpoint;
+        final @Nullable Observer observer;
+        final CompletableFuture<Void> initialSync = new CompletableFuture<>();
+        String accessToken = "";
+
+        @Nullable
+        String since;
+
+        Client(int server, int user, HttpEndpoint endpoint, @Nullable Observer observer) {
+            this.server = server;
+            this.user = user;
+            this.endpoint = endpoint;
+            this.observer = observer;
+        }
+
+        void requestEvents() {
+            MatrixClient client = accounts.getClient(user);
+            if (!client.accessToken().equals(accessToken)) {
+                accessToken = client.accessToken();
+                since = null;
+            }
+            client.withEndpoint(endpoint).syncEvents(since, LONG_POLL_MS).whenComplete((json, failure) -> {
+                if (failure == null) {
+                    handleResponse(json);
+                } else if (!initialSync.completeExceptionally(failure) && !eventLoops.isShuttingDown()) {
+                    endpoint.getEventLoop().schedule(this::requestEvents, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+                }
+            });
+        }
+
+        void handleResponse(byte[] json) {
+            long nowMicros = clock.getMicros();
+            try {
+                SyncResponse response = SyncResponse.parseResponse(json, table);
+                response.timelines().forEach(timeline -> recordTimeline(timeline, nowMicros));
+                since = response.nextBatch();
+            } catch (RuntimeException exception) {
+                errors.add("server " + server + " sent an unreadable /sync response: " + exception);
+                initialSync.completeExceptionally(exception);
+                return;
+            }
+            initialSync.complete(null);
+            if (!eventLoops.isShuttingDown()) {
+                requestEvents();
+            }
+        }
+
+        void recordTimeline(SyncResponse.Timeline timeline, long nowMicros) {
+            if (observer != null) {
+                observer.appendTimeline(
+                        accounts.getRoomIndex(timeline.roomId()), timeline, since == null, nowMicros / 1000);
+            }
+            // An initial or limited timeline repeats history, for example after a rejoin.
+            if (since == null || timeline.limited()) {
+                return;
+            }
+            for (EventTable.Entry event : timeline.events()) {
+                if (event.scheduledMicros() > 0 && event.origin() >= 0) {
+                    latencies.recordLatency(
+                            LatencyRecorder.Metric.DELIVERY,
+                            event.origin(),
+                            server,
+                            event.scheduledMicros(),
+                            nowMicros);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.dunmore.weft.lab.load;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The timelines of the joined rooms in a {@code /sync} response. */
+record SyncResponse(String nextBatch, List<Timeline> timelines) {
+    record Timeline(String roomId, boolean limited, List<EventTable.Entry> events) {}
+
+    static SyncResponse parseResponse(byte[] json, EventTable table) {
+        String nextBatch = null;
+        List<Timeline> timelines = new ArrayList<>();
+        try (JsonParser parser = JsonMapper.shared().createParser(json)) {
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                parser.nextToken();
+                switch (name) {
+                    case "next_batch" -> nextBatch = parser.getString();
+                    case "rooms" -> visitField(parser, "join", () -> readRooms(parser, json, table, timelines));
+                    default -> parser.skipChildren();
+                }
+            }
+        }
+        return new SyncResponse(requireNonNull(nextBatch, "the /sync response has no next_batch"), timelines);
+    }
+
+    private static void readRooms(JsonParser parser, byte[] json, EventTable table, List<Timeline> timelines) {
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            String roomId = parser.currentName();
+            parser.nextToken();
+            visitField(parser, "timeline", () -> timelines.add(readTimeline(roomId, parser, json, table)));
+        }
+    }
+
+    private static Timeline readTimeline(String roomId, JsonParser parser, byte[] json, EventTable table) {
+        boolean limited = false;
+        List<EventTable.Entry> events = List.of();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            switch (name) {
+                case "limited" -> limited = parser.getBooleanValue();
+                case "events" -> events = table.readEvents(parser, json);
+                default -> parser.skipChildren();
+            }
+        }
+        return new Timeline(roomId, limited, events);
+    }
+
+    /** Consumes the object at which {@code parser} stands, and lets {@code readValue} consume one field's value. */
+    private static void visitField(JsonParser parser, String field, Runnable readValue) {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            if (name.equals(field)) {
+                readValue.run();
+            } else {
+                parser.skipChildren();
+            }
+        }
+    }
+}

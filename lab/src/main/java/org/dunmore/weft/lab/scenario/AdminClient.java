@@ -1,0 +1,67 @@
+package org.dunmore.weft.lab.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.dunmore.weft.lab.cluster.ServerEndpoint;
+import org.dunmore.weft.lab.matrix.MatrixClient;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Blocking calls to the admin API. It streams responses, because an export can exceed the heap. */
+final class AdminClient implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    JsonNode getSummary(ServerEndpoint server, String roomId) throws IOException, InterruptedException {
+        try (InputStream body = openResponse(server, createRequest(server, getRoomPath(roomId)))) {
+            return JsonMapper.shared().readTree(body);
+        }
+    }
+
+    InputStream openExport(ServerEndpoint server, String roomId) throws IOException, InterruptedException {
+        return openResponse(server, createRequest(server, getRoomPath(roomId) + "/export"));
+    }
+
+    void createUser(ServerEndpoint server, String username, String password) throws IOException, InterruptedException {
+        ObjectNode body = MatrixClient.createObject().put("username", username).put("password", password);
+        openResponse(server, createRequest(server, "/users").POST(HttpRequest.BodyPublishers.ofString(body.toString())))
+                .close();
+    }
+
+    private static String getRoomPath(String roomId) {
+        return "/rooms/" + MatrixClient.encodeSegment(roomId);
+    }
+
+    private static HttpRequest.Builder createRequest(ServerEndpoint server, String path) {
+        return HttpRequest.newBuilder(server.adminUrl().resolve("/_weft/admin/v1" + path))
+                .header("Authorization", "Bearer " + server.adminToken())
+                .timeout(TIMEOUT);
+    }
+
+    private InputStream openResponse(ServerEndpoint server, HttpRequest.Builder builder)
+            throws IOException, InterruptedException {
+        HttpRequest request = builder.build();
+        HttpResponse<InputStream> response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+        if (response.statusCode() == 200) {
+            return response.body();
+        }
+        try (InputStream body = response.body()) {
+            throw new IOException("server %d answered %s with status %d: %s"
+                    .formatted(server.index(), request, response.statusCode(), new String(body.readAllBytes(), UTF_8)));
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+}

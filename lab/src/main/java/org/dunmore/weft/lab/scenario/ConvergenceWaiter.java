@@ -1,0 +1,230 @@
+package org.dunmore.weft.lab.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.lab.load.Observer;
+import org.dunmore.weft.lab.load.Population;
+import org.dunmore.weft.lab.load.SendLedger;
+import org.dunmore.weft.lab.load.SyncClients;
+import org.dunmore.weft.lab.load.Tasks;
+import org.dunmore.weft.lab.load.Topology;
+import org.dunmore.weft.lab.matrix.MatrixClient;
+
+/** Runs one {@code await_convergence} step. Every host must make the same calls. */
+final class ConvergenceWaiter {
+    /** An event that all servers of a room's group must serve. A group is named by its first server. */
+    record Target(int room, int group, String eventId, long confirmedMicros) {}
+
+    /**
+     * When one server served its targets.
+     *
+     * @param smallRoomsEndMicros the same for the rooms of classes that no step fills
+     * @param problem empty unless the deadline passed
+     */
+    record ServerResult(int server, long endMicros, long smallRoomsEndMicros, boolean hadToWait, String problem) {}
+
+    /** @param problems empty unless the deadline passed */
+    record Result(
+            long endMicros, long smallRoomsEndMicros, Map<Integer, Long> serverEndMicros, List<String> problems) {}
+
+    /**
+     * @param boundaryMicros events confirmed before this time are awaited
+     * @param replacedDisks the servers that may have lost events that they confirmed
+     */
+    record Goal(Topology topology, long boundaryMicros, Set<Integer> replacedDisks, long deadlineMicros) {}
+
+    private final RunContext context;
+    private final SendLedger ledger;
+    private final SyncClients syncClients;
+    private final Goal goal;
+    private final List<List<List<Integer>>> roomGroups;
+    private final Set<String> filledClasses;
+    private final List<Integer> localServers;
+
+    /** The first server of a server's group, by room and server. */
+    private final List<Map<Integer, Integer>> groupOfServer = new ArrayList<>();
+
+    private Map<Integer, List<EventProbe.ExpectedEvent>> expectedEvents = Map.of();
+
+    ConvergenceWaiter(RunContext context, SendLedger ledger, SyncClients syncClients, Goal goal) {
+        this.context = context;
+        this.ledger = ledger;
+        this.syncClients = syncClients;
+        this.goal = goal;
+        roomGroups = context.findRoomGroups(goal.topology);
+        for (List<List<Integer>> groups : roomGroups) {
+            Map<Integer, Integer> groupOf = new HashMap<>();
+            groups.forEach(group -> group.forEach(server -> groupOf.put(server, group.getFirst())));
+            groupOfServer.add(groupOf);
+        }
+        filledClasses = context.scenario().steps().stream()
+                .flatMap(step -> step instanceof Step.Fill fill ? Stream.of(fill.roomClass()) : Stream.empty())
+                .collect(Collectors.toSet());
+        localServers = context.accounts().listHonestLocalServers().stream()
+                .filter(goal.topology::isRunning)
+                .toList();
+    }
+
+    /** Waits until the servers serve each origin's last events, and with {@code compareDigests} are also equal. */
+    Result awaitServers(boolean compareDigests) throws IOException {
+        Result result = summarizeResults(probeServers());
+        if (!result.problems.isEmpty()) {
+            return result;
+        }
+        if (compareDigests) {
+            DigestComparison.Result comparison = DigestComparison.awaitEqualDigests(
+                    context, DigestComparison.listGroups(roomGroups), goal.deadlineMicros);
+            long endMicros = comparison.roundCount() == 1
+                    ? result.endMicros
+                    : context.hosts().awaitBarrier();
+            return new Result(endMicros, result.smallRoomsEndMicros, result.serverEndMicros, comparison.differences());
+        }
+        if (context.getRooms().stream().noneMatch(this::hasUnreachableOrigins)) {
+            return result;
+        }
+        // Observers tell what a group holds of an unreachable origin, and they may have lagged behind their servers.
+        List<String> problems = awaitClients();
+        List<ServerResult> secondResults = probeServers();
+        if (!problems.isEmpty()) {
+            return new Result(
+                    context.hosts().awaitBarrier(), result.smallRoomsEndMicros, result.serverEndMicros, problems);
+        }
+        return secondResults.stream().anyMatch(ServerResult::hadToWait) ? summarizeResults(secondResults) : result;
+    }
+
+    /** Waits until the observers have received the awaited events through {@code /sync}, and describes those who have not. */
+    List<String> awaitClients() throws IOException {
+        List<String> problems = new ArrayList<>();
+        expectedEvents.forEach((server, events) -> {
+            Observer observer = syncClients.getObserver(server);
+            for (EventProbe.ExpectedEvent event : events) {
+                while (observer.isContinuous(event.room()) && !observer.hasReceived(event.id())) {
+                    if (context.clock().getMicros() > goal.deadlineMicros) {
+                        problems.add("server %d has not delivered %s in room %d through /sync"
+                                .formatted(server, event.id(), event.room()));
+                        return;
+                    }
+                    context.clock().sleepMillis(EventProbe.POLL_INTERVAL_MS);
+                }
+            }
+        });
+        return context.hosts().gatherElements(problems, String[].class);
+    }
+
+    private List<ServerResult> probeServers() throws IOException {
+        Map<Integer, List<EventProbe.ExpectedEvent>> eventsByServer = new TreeMap<>();
+        localServers.forEach(server -> eventsByServer.put(server, new ArrayList<>()));
+        for (Target target : new LinkedHashSet<>(context.hosts().gatherElements(collectTargets(), Target[].class))) {
+            EventProbe.ExpectedEvent event = new EventProbe.ExpectedEvent(
+                    target.room,
+                    context.accounts().getRoomId(target.room),
+                    EventId.parse(target.eventId),
+                    target.confirmedMicros);
+            Map<Integer, Integer> groupOf = groupOfServer.get(target.room);
+            eventsByServer.forEach((server, events) -> {
+                if (groupOf.getOrDefault(server, -1) == target.group) {
+                    events.add(event);
+                }
+            });
+        }
+        expectedEvents = eventsByServer;
+        List<ServerResult> results = Tasks.mapItems(
+                eventsByServer.entrySet(), Integer.MAX_VALUE, entry -> probeServer(entry.getKey(), entry.getValue()));
+        return context.hosts().gatherElements(results, ServerResult[].class);
+    }
+
+    /** A group holds the last events of its own servers. Of any other origin it holds what its observers received. */
+    private Set<Target> collectTargets() {
+        Set<Target> targets = new LinkedHashSet<>();
+        for (SendLedger.Confirmation event : ledger.findLastEvents(goal.boundaryMicros)) {
+            Integer group = groupOfServer.get(event.room()).get(event.origin());
+            if (group != null) {
+                targets.add(new Target(event.room(), group, event.id().toString(), event.confirmedMicros()));
+            }
+        }
+        for (Population.Room room :
+                context.getRooms().stream().filter(this::hasUnreachableOrigins).toList()) {
+            for (List<Integer> group : roomGroups.get(room.index())) {
+                Set<Integer> origins = findUnreachableOrigins(room, group);
+                for (int server :
+                        group.stream().filter(context.accounts()::isLocal).toList()) {
+                    for (EventId id : syncClients
+                            .getObserver(server)
+                            .findLastEvents(room.index(), origins, goal.boundaryMicros)) {
+                        targets.add(new Target(room.index(), group.getFirst(), id.toString(), 0));
+                    }
+                }
+            }
+        }
+        return targets;
+    }
+
+    private boolean hasUnreachableOrigins(Population.Room room) {
+        return roomGroups.get(room.index()).stream()
+                .anyMatch(group -> !findUnreachableOrigins(room, group).isEmpty());
+    }
+
+    private Set<Integer> findUnreachableOrigins(Population.Room room, List<Integer> group) {
+        Set<Integer> members = Set.copyOf(group);
+        return room.servers().stream()
+                .filter(context.scenario().population()::isHonest)
+                .filter(server -> !members.contains(server) || goal.replacedDisks.contains(server))
+                .collect(Collectors.toSet());
+    }
+
+    private ServerResult probeServer(int server, List<EventProbe.ExpectedEvent> events) {
+        MatrixClient reader = context.accounts().getReader(server);
+        Map<Boolean, List<EventProbe.ExpectedEvent>> eventsByIsLarge = events.stream()
+                .collect(Collectors.partitioningBy(event -> filledClasses.contains(
+                        context.getRooms().get(event.room()).className())));
+        List<EventProbe.Result> results = Tasks.mapItems(
+                List.of(false, true),
+                2,
+                isLarge -> EventProbe.awaitEvents(
+                        requireNonNull(eventsByIsLarge.get(isLarge)),
+                        syncClients.getObserver(server)::hasReceived,
+                        event -> reader.getEvent(event.roomId(), event.id().toString()),
+                        context.clock(),
+                        goal.deadlineMicros));
+        EventProbe.Result small = results.getFirst();
+        EventProbe.Result large = results.getLast();
+        String problem = results.stream()
+                .flatMap(result -> result.missingEvents().stream())
+                .findFirst()
+                .map(event -> "server %d does not serve %s in room %d".formatted(server, event.id(), event.room()))
+                .orElse("");
+        return new ServerResult(
+                server,
+                Math.max(small.endMicros(), large.endMicros()),
+                small.endMicros(),
+                small.hadToWait() || large.hadToWait(),
+                problem);
+    }
+
+    private Result summarizeResults(List<ServerResult> results) {
+        long nowMicros = context.clock().getMicros();
+        return new Result(
+                results.stream().mapToLong(ServerResult::endMicros).max().orElse(nowMicros),
+                results.stream()
+                        .mapToLong(ServerResult::smallRoomsEndMicros)
+                        .max()
+                        .orElse(nowMicros),
+                new TreeMap<>(
+                        results.stream().collect(Collectors.toMap(ServerResult::server, ServerResult::endMicros))),
+                results.stream()
+                        .map(ServerResult::problem)
+                        .filter(problem -> !problem.isEmpty())
+                        .toList());
+    }
+}

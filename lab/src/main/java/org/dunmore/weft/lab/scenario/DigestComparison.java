@@ -1,0 +1,99 @@
+package org.dunmore.weft.lab.scenario;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.dunmore.weft.lab.load.Accounts;
+import org.dunmore.weft.lab.load.Tasks;
+import tools.jackson.databind.JsonNode;
+
+/** Compares the tips and state of rooms through the admin API. Every host must make the same calls. */
+final class DigestComparison {
+    private static final int MAX_CONCURRENT_REQUESTS = 32;
+    private static final int POLL_INTERVAL_MS = 100;
+
+    /** Servers that must be equal in a room. */
+    record Group(int room, List<Integer> servers) {}
+
+    /** {@code digests} is empty if the server did not answer with a summary. */
+    record Digest(int group, int server, String digests, long eventCount) {}
+
+    /** @param roundCount 1 if the servers were equal at once */
+    record Result(int roundCount, List<String> differences) {}
+
+    private DigestComparison() {}
+
+    static List<Group> listGroups(List<List<List<Integer>>> roomGroups) {
+        List<Group> groups = new ArrayList<>();
+        for (int room = 0; room < roomGroups.size(); room++) {
+            for (List<Integer> servers : roomGroups.get(room)) {
+                groups.add(new Group(room, servers));
+            }
+        }
+        return groups;
+    }
+
+    /** Polls until each group has been equal once, or until {@code deadlineMicros}. */
+    static Result awaitEqualDigests(RunContext context, List<Group> groups, long deadlineMicros) throws IOException {
+        for (int roundCount = 1; ; roundCount++) {
+            Map<Integer, List<Digest>> digests =
+                    new TreeMap<>(context.hosts().gatherElements(readDigests(context, groups), Digest[].class).stream()
+                            .collect(Collectors.groupingBy(Digest::group)));
+            digests.values()
+                    .removeIf(group -> group.stream()
+                            .allMatch(digest ->
+                                    !digest.digests.isEmpty() && digest.digests.equals(group.getFirst().digests)));
+            if (digests.isEmpty() || context.hosts().awaitBarrier() > deadlineMicros) {
+                List<String> differences = new ArrayList<>();
+                for (Map.Entry<Integer, List<Digest>> entry : digests.entrySet()) {
+                    differences.add("room " + groups.get(entry.getKey()).room + " differs: "
+                            + describeDigests(entry.getValue()));
+                }
+                return new Result(roundCount, differences);
+            }
+            groups = digests.keySet().stream().map(groups::get).toList();
+            context.clock().sleepMillis(POLL_INTERVAL_MS);
+        }
+    }
+
+    private static String describeDigests(List<Digest> digests) {
+        return digests.stream().collect(Collectors.groupingBy(Digest::digests)).values().stream()
+                .map(equal -> "servers " + equal.stream().map(Digest::server).toList()
+                        + (equal.getFirst().digests.isEmpty()
+                                ? " have no summary"
+                                : " have " + equal.getFirst().eventCount + " events, digests "
+                                        + equal.getFirst().digests))
+                .collect(Collectors.joining("; "));
+    }
+
+    private static List<Digest> readDigests(RunContext context, List<Group> groups) {
+        List<Digest> unknown = new ArrayList<>();
+        for (int group = 0; group < groups.size(); group++) {
+            for (int server : groups.get(group).servers) {
+                if (context.accounts().isLocal(server)) {
+                    unknown.add(new Digest(group, server, "", 0));
+                }
+            }
+        }
+        return Tasks.mapItems(unknown, MAX_CONCURRENT_REQUESTS, digest -> {
+            try {
+                Accounts accounts = context.accounts();
+                JsonNode summary = context.admin()
+                        .getSummary(
+                                accounts.getServer(digest.server), accounts.getRoomId(groups.get(digest.group).room));
+                String digests = summary.required("events_digest").asString() + "/"
+                        + summary.required("state_digest").asString();
+                return new Digest(
+                        digest.group,
+                        digest.server,
+                        digests,
+                        summary.required("event_count").asLong());
+            } catch (IOException _) {
+                return digest;
+            }
+        });
+    }
+}

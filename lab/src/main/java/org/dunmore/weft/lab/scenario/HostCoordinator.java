@@ -1,0 +1,130 @@
+package org.dunmore.weft.lab.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.dunmore.weft.lab.load.RunClock;
+
+/**
+ * Host 0's HTTP service for the runners of a multi-host run. It takes barrier values and record files, and tells the
+ * time. It never tells a runner what to do.
+ */
+final class HostCoordinator implements AutoCloseable {
+    /** A runner asks for the time every second, so one that is silent for this long has ended. */
+    private static final long SILENCE_TIMEOUT_MICROS = 60_000_000;
+
+    private static final int MAX_VALUE_BYTES = 64 << 20;
+    private static final Pattern PATH =
+            Pattern.compile("/(\\d{1,4})/(clock|gather|abort|files/((?:exports/)?[a-z0-9-]+\\.jsonl\\.gz))");
+
+    private final int hostCount;
+    private final Path runDirectory;
+    private final RunClock clock;
+    private final HttpServer server;
+    private final Map<Integer, Long> lastContactMicros = new HashMap<>();
+    private final Map<Integer, String> values = new TreeMap<>();
+    private CompletableFuture<byte[]> barrier = new CompletableFuture<>();
+
+    HostCoordinator(InetSocketAddress address, int hostCount, Path runDirectory, RunClock clock) throws IOException {
+        this.hostCount = hostCount;
+        this.runDirectory = runDirectory;
+        this.clock = clock;
+        // Otherwise Nagle's algorithm holds each response body until the headers are acknowledged.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(4 * hostCount));
+        server = HttpServer.create(address, 2 * hostCount, "/", this::handleRequest);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        int status = 200;
+        byte[] response;
+        try {
+            response = createResponse(exchange);
+        } catch (CompletionException | IllegalArgumentException exception) {
+            status = 409;
+            Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+            response = String.valueOf(cause.getMessage()).getBytes(UTF_8);
+        }
+        try (exchange) {
+            exchange.sendResponseHeaders(status, response.length);
+            exchange.getResponseBody().write(response);
+        }
+    }
+
+    private byte[] createResponse(HttpExchange exchange) throws IOException {
+        Matcher path = PATH.matcher(exchange.getRequestURI().getPath());
+        if (!path.matches() || Integer.parseInt(path.group(1)) >= hostCount) {
+            throw new IllegalArgumentException(
+                    "path " + exchange.getRequestURI() + " is not part of a run on " + hostCount + " hosts");
+        }
+        int host = Integer.parseInt(path.group(1));
+        if (path.group(3) != null) {
+            Path file = runDirectory.resolve("host-" + host).resolve(path.group(3));
+            Files.createDirectories(requireNonNull(file.getParent()));
+            Files.copy(exchange.getRequestBody(), file);
+        } else {
+            String body = new String(exchange.getRequestBody().readNBytes(MAX_VALUE_BYTES), UTF_8);
+            switch (path.group(2)) {
+                case "gather" -> {
+                    return addValue(host, body).join();
+                }
+                case "abort" -> abortRun("host " + host + " failed: " + body);
+                default -> recordContact(host);
+            }
+        }
+        return Long.toString(clock.getMicros()).getBytes(UTF_8);
+    }
+
+    /** Returns the JSON array of all hosts' values, which completes when the last host has added its own. */
+    private synchronized CompletableFuture<byte[]> addValue(int host, String json) {
+        CompletableFuture<byte[]> result = barrier;
+        if (values.put(host, json) != null) {
+            abortRun("two runners have --host-index " + host);
+        }
+        if (values.size() == hostCount
+                && result.complete(("[" + String.join(",", values.values()) + "]").getBytes(UTF_8))) {
+            values.clear();
+            barrier = new CompletableFuture<>();
+        }
+        return result;
+    }
+
+    private synchronized void recordContact(int host) {
+        long nowMicros = clock.getMicros();
+        lastContactMicros.put(host, nowMicros);
+        lastContactMicros.forEach((other, micros) -> {
+            if (nowMicros - micros > SILENCE_TIMEOUT_MICROS) {
+                abortRun("host " + other + " has been silent for " + TimeUnit.MICROSECONDS.toSeconds(nowMicros - micros)
+                        + " s");
+            }
+        });
+    }
+
+    /** Fails the current barrier and every later one. */
+    private synchronized void abortRun(String reason) {
+        barrier.completeExceptionally(new IllegalStateException(reason));
+    }
+
+    @Override
+    public void close() {
+        server.stop(2);
+    }
+}

@@ -1,0 +1,182 @@
+package org.dunmore.weft.lab.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.dunmore.weft.lab.cluster.Cluster;
+import org.dunmore.weft.lab.cluster.ClusterSpec;
+import org.dunmore.weft.lab.load.Accounts;
+import org.dunmore.weft.lab.load.RunClock;
+import org.dunmore.weft.lab.network.Commands;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code ./weft scenario run}. */
+@Command(
+        name = "run",
+        description = "Runs a scenario, checks the promises and writes a report. Exits with 1 on a violation.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the required parameters.
+final class RunCommand implements Callable<Integer> {
+    private static final int MAX_PRINTED_VIOLATIONS = 20;
+
+    @Parameters(paramLabel = "FILE", description = "The scenario file.")
+    private Path scenarioFile;
+
+    @Option(
+            names = "--report",
+            required = true,
+            paramLabel = "OUT.json",
+            description = "The report that host 0 writes.")
+    private Path reportFile;
+
+    @Option(
+            names = "--keep",
+            description = "Keep the run record and the servers' directories. A failed run keeps them too.")
+    private boolean keepDirectory;
+
+    @Option(names = "--pin-cores", description = "Pin each server to one core.")
+    private boolean pinCores;
+
+    @Option(names = "--dissemination", paramLabel = "NAME", description = "The servers' federation.dissemination.")
+    private String dissemination = "";
+
+    @Option(
+            names = "--jvm-option",
+            paramLabel = "OPTION",
+            description = "An option for each server's JVM, such as a profiler.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--sync-clients",
+            paramLabel = "N|all",
+            description = "The syncing users of each server (default: 1).")
+    private String syncClients = "1";
+
+    @Option(
+            names = "--hosts",
+            split = ",",
+            paramLabel = "LIST",
+            description = "The addresses of all hosts of a multi-host run.")
+    private List<String> hosts = new ArrayList<>();
+
+    @Option(names = "--host-index", paramLabel = "I", description = "This host's index in --hosts.")
+    private int hostIndex = -1;
+
+    @Option(
+            names = "--barrier-port",
+            paramLabel = "PORT",
+            description = "Host 0's port for the other runners (default: 9100).")
+    private int barrierPort = 9100;
+
+    @Option(names = "--external-links", description = "The network between the hosts provides the scenario's links.")
+    private boolean externalLinks;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Scenario scenario = readScenario();
+        int syncClientsPerServer = parseSyncClients();
+
+        Files.createDirectories(requireNonNull(reportFile.toAbsolutePath().getParent()));
+        Files.deleteIfExists(reportFile);
+        Path directory = Files.createTempDirectory("weft-run-");
+        System.out.println("run directory " + directory);
+
+        ObjectNode report = runScenario(scenario, directory, syncClientsPerServer);
+        if (scenario.cluster().hostIndex == 0) {
+            System.out.println("warning: only digests were compared, because checker/ does not exist yet");
+            JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(reportFile, report);
+        }
+        JsonNode violations = report.required("violations");
+        violations
+                .valueStream()
+                .limit(MAX_PRINTED_VIOLATIONS)
+                .forEach(violation -> System.out.println("violation " + violation));
+        if (violations.isEmpty() && !keepDirectory) {
+            Commands.runCommand("rm", "-rf", directory.toString());
+        }
+        System.out.println("violations " + violations.size());
+        System.out.println("heal_seconds " + report.required("heal_seconds"));
+        return violations.isEmpty() ? 0 : 1;
+    }
+
+    private Scenario readScenario() throws IOException {
+        Scenario scenario;
+        try {
+            scenario = ScenarioParser.parseScenario(Files.readString(scenarioFile));
+        } catch (IllegalArgumentException | JacksonException exception) {
+            throw new IllegalArgumentException(scenarioFile + ": " + exception.getMessage(), exception);
+        }
+        ClusterSpec spec = scenario.cluster();
+        if (hosts.isEmpty() ? hostIndex != -1 : hostIndex < 0 || hostIndex >= hosts.size()) {
+            throw new IllegalArgumentException(
+                    "--hosts and --host-index go together, and the index must be below " + hosts.size());
+        }
+        if (hosts.size() > spec.serverCount) {
+            throw new IllegalArgumentException(
+                    "--hosts has " + hosts.size() + " hosts for " + spec.serverCount + " servers");
+        }
+        if (!spec.links.isEmpty() && hosts.isEmpty() == externalLinks) {
+            throw new IllegalArgumentException(
+                    "the scenario has 'links': with --hosts, shape the network between the hosts and pass --external-links; without, omit it");
+        }
+        spec.links = externalLinks ? List.of() : spec.links;
+        spec.hosts = hosts;
+        spec.hostIndex = Math.max(0, hostIndex);
+        spec.pinToOneCore = pinCores;
+        spec.dissemination = dissemination;
+        spec.jvmOptions = jvmOptions;
+        return scenario;
+    }
+
+    private int parseSyncClients() {
+        if (!syncClients.matches("all|[1-9]\\d{0,8}")) {
+            throw new IllegalArgumentException(
+                    "--sync-clients is '" + syncClients + "', expected a positive integer or 'all'");
+        }
+        return syncClients.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(syncClients);
+    }
+
+    private ObjectNode runScenario(Scenario scenario, Path directory, int syncClientsPerServer) throws IOException {
+        ClusterSpec spec = scenario.cluster();
+        RunClock clock = new RunClock();
+        try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, directory, clock)) {
+            group.connectToCoordinator();
+            try {
+                String settings = scenario.source() + " " + hosts + " " + dissemination;
+                if (Set.copyOf(group.gatherValues(settings, String.class)).size() > 1) {
+                    throw new IllegalArgumentException(
+                            "the hosts have different scenario files, --hosts or --dissemination");
+                }
+                long startMicros = group.awaitBarrier();
+                try (Cluster cluster = Cluster.launch(spec, directory.resolve("cluster"));
+                        Accounts accounts =
+                                new Accounts(scenario.population(), cluster.getServers(), spec.listLocalIndexes());
+                        AdminClient admin = new AdminClient()) {
+                    RunContext context = new RunContext(scenario, cluster, group, clock, accounts, admin);
+                    context.printProgress("started " + spec.listLocalIndexes().size() + " servers");
+                    try {
+                        return new ScenarioRun(context, directory).runScenario(startMicros, syncClientsPerServer);
+                    } catch (IllegalStateException | CompletionException exception) {
+                        String crashes = String.join("\n", cluster.describeCrashes());
+                        throw new IOException((exception.getMessage() + "\n" + crashes).strip(), exception);
+                    }
+                }
+            } catch (IOException | RuntimeException exception) {
+                group.reportFailure(exception);
+                throw exception;
+            }
+        }
+    }
+}

@@ -1,0 +1,261 @@
+package org.dunmore.weft.lab.scenario;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.dunmore.weft.lab.cluster.ClusterSpec;
+import org.dunmore.weft.lab.load.Population;
+import org.dunmore.weft.lab.load.RoomClass;
+import org.dunmore.weft.lab.load.TextGenerator;
+import org.dunmore.weft.lab.load.Traffic;
+import org.dunmore.weft.lab.network.Link;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads a scenario file. An unknown field or a wrong value throws an error that names the field. */
+final class ScenarioParser {
+    private static final int MAX_SERVERS = 10_000;
+    private static final int MAX_COUNT = 100_000_000;
+    private static final int MAX_RATE = 1_000_000;
+    private static final int MAX_SECONDS = 1_000_000_000;
+    private static final int MAX_ZIPF_EXPONENT = 10;
+    private static final double DEFAULT_FILL_RATE = 2000;
+    private static final List<String> BEHAVIORS = List.of(
+            "missing_parents",
+            "fork_flood",
+            "state_fork_flood",
+            "forge",
+            "replay",
+            "withhold",
+            "trickle",
+            "false_summary",
+            "backdate_after_ban",
+            "request_flood");
+    private static final List<String> STEP_NAMES = Stream.concat(
+                    Stream.of("load", "wait", "cut", "block", "heal", "fill", "await_convergence"),
+                    listNames(Step.Action.values()).stream())
+            .toList();
+
+    private final JsonField root;
+    private final int serverCount;
+    private final ClusterSpec cluster = new ClusterSpec();
+    private final Map<String, RoomClass> roomClasses = new LinkedHashMap<>();
+    private final Set<Integer> snapshotServers = new HashSet<>();
+
+    private ScenarioParser(JsonNode source) {
+        root = new JsonField("", source)
+                .checkFields(
+                        "name",
+                        "seed",
+                        "servers",
+                        "users",
+                        "sites",
+                        "label_sites",
+                        "metered",
+                        "links",
+                        "rooms",
+                        "traffic",
+                        "hostile",
+                        "clock_skew_s",
+                        "steps");
+        serverCount = root.getField("servers").getInt(1, MAX_SERVERS);
+    }
+
+    static Scenario parseScenario(String json) {
+        JsonNode source = JsonMapper.shared()
+                .reader()
+                .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .readTree(json);
+        return new ScenarioParser(source).readScenario();
+    }
+
+    private Scenario readScenario() {
+        String name = root.getField("name").getString();
+        int userCount = root.getField("users").getInt(serverCount, MAX_COUNT);
+        readCluster();
+        readRoomClasses(userCount);
+        Traffic traffic = readTraffic();
+        List<Step> steps = root.getField("steps").listElements(1, MAX_COUNT).stream()
+                .map(this::readStep)
+                .toList();
+        Population population = Population.createPopulation(
+                cluster.seed,
+                serverCount,
+                userCount,
+                cluster.hostileBehaviors.keySet(),
+                List.copyOf(roomClasses.values()),
+                traffic.roomZipf());
+        return new Scenario(root.node(), name, cluster, population, traffic, steps);
+    }
+
+    private void readCluster() {
+        cluster.serverCount = serverCount;
+        cluster.seed = root.getField("seed").getLong(Long.MIN_VALUE, Long.MAX_VALUE);
+        cluster.labelSites = root.getField("label_sites").getBoolean(true);
+        JsonField metered = root.getField("metered");
+        cluster.metered = metered.isPresent() ? metered.getServers(serverCount) : Set.of();
+
+        JsonField sites = root.getField("sites");
+        Set<Integer> assignedServers = new HashSet<>();
+        cluster.sites = new LinkedHashMap<>();
+        sites.listNames().forEach(site -> cluster.sites.put(site, readDisjoint(sites.getField(site), assignedServers)));
+
+        Set<Set<String>> linkedSites = new HashSet<>();
+        cluster.links = root.getField("links").listElements(0, MAX_COUNT).stream()
+                .map(link -> readLink(link, linkedSites))
+                .toList();
+
+        cluster.hostileBehaviors = new TreeMap<>();
+        for (JsonField hostile : root.getField("hostile").listElements(0, MAX_COUNT)) {
+            JsonField server = hostile.checkFields("server", "behavior").getField("server");
+            String behavior = hostile.getField("behavior").getChoice(BEHAVIORS);
+            if (cluster.hostileBehaviors.put(server.getInt(0, serverCount - 1), behavior) != null) {
+                throw server.createError("a server that has no other behavior");
+            }
+        }
+        if (cluster.hostileBehaviors.size() == serverCount) {
+            throw root.getField("hostile").createError("at least one server to stay honest");
+        }
+
+        JsonField skews = root.getField("clock_skew_s");
+        cluster.clockSkewSeconds = new TreeMap<>();
+        for (String index : skews.listNames()) {
+            if (!index.matches("\\d{1,6}") || Integer.parseInt(index) >= serverCount) {
+                throw skews.createError("keys that are server indexes below " + serverCount);
+            }
+            cluster.clockSkewSeconds.put(
+                    Integer.valueOf(index), skews.getField(index).getLong(-MAX_SECONDS, MAX_SECONDS));
+        }
+    }
+
+    private Link readLink(JsonField link, Set<Set<String>> linkedSites) {
+        JsonField between =
+                link.checkFields("between", "rtt_ms", "mbit_s", "loss_percent").getField("between");
+        List<String> names = between.listElements(2, 2).stream()
+                .map(site -> site.getChoice(cluster.sites.keySet()))
+                .toList();
+        if (names.getFirst().equals(names.getLast()) || !linkedSites.add(Set.copyOf(names))) {
+            throw between.createError("two different sites that no other link joins");
+        }
+        return new Link(
+                names.getFirst(),
+                names.getLast(),
+                link.getField("rtt_ms").getDouble(0, 60_000),
+                link.getField("mbit_s").getDouble(0.001, 100_000),
+                link.getField("loss_percent").getDouble(0, 100, 0));
+    }
+
+    /** Reads servers that must not be in {@code assignedServers}, and adds them to it. */
+    private Set<Integer> readDisjoint(JsonField field, Set<Integer> assignedServers) {
+        Set<Integer> servers = field.getServers(serverCount);
+        if (!Collections.disjoint(servers, assignedServers)) {
+            throw field.createError("servers that no earlier entry has");
+        }
+        assignedServers.addAll(servers);
+        return servers;
+    }
+
+    private void readRoomClasses(int userCount) {
+        for (JsonField room : root.getField("rooms").listElements(1, MAX_COUNT)) {
+            room.checkFields("name", "count", "servers", "users", "weight");
+            RoomClass roomClass = new RoomClass(
+                    room.getField("name").getString(),
+                    room.getField("count").getInt(1, MAX_COUNT),
+                    readRange(room.getField("servers"), serverCount),
+                    readRange(room.getField("users"), userCount),
+                    room.getField("weight").getDouble(0, MAX_COUNT));
+            if (roomClasses.put(roomClass.name(), roomClass) != null) {
+                throw room.getField("name").createError("a name that no other class has");
+            }
+        }
+    }
+
+    private static RoomClass.Range readRange(JsonField field, int max) {
+        List<JsonField> bounds = field.node().isArray() ? field.listElements(2, 2) : List.of(field);
+        int min = bounds.getFirst().getInt(1, max);
+        return new RoomClass.Range(min, bounds.getLast().getInt(min, max));
+    }
+
+    private Traffic readTraffic() {
+        JsonField traffic = root.getField("traffic")
+                .checkFields("room_zipf", "sender_zipf", "body_bytes", "text", "state_change_percent");
+        JsonField bodyBytes = traffic.getField("body_bytes").checkFields("median", "p99");
+        int median = bodyBytes.getField("median").getInt(1, TextGenerator.MAX_BODY_BYTES);
+        String text = traffic.getField("text").getChoice(listNames(Traffic.Text.values()));
+        return new Traffic(
+                traffic.getField("room_zipf").getDouble(0, MAX_ZIPF_EXPONENT),
+                traffic.getField("sender_zipf").getDouble(0, MAX_ZIPF_EXPONENT),
+                median,
+                bodyBytes.getField("p99").getInt(median, TextGenerator.MAX_BODY_BYTES),
+                Traffic.Text.valueOf(text.toUpperCase(Locale.ROOT)),
+                traffic.getField("state_change_percent").getDouble(0, 100));
+    }
+
+    private Step readStep(JsonField step) {
+        String name = step.getField("do").getChoice(STEP_NAMES);
+        return switch (name) {
+            case "load" ->
+                new Step.Load(step.checkFields("do", "rate").getField("rate").getDouble(0, MAX_RATE));
+            case "wait" ->
+                new Step.Wait(
+                        step.checkFields("do", "seconds").getField("seconds").getDouble(0, MAX_SECONDS));
+            case "cut" -> readCut(step.checkFields("do", "groups", "one_way"));
+            case "block" ->
+                new Step.Block(step.checkFields("do", "pairs").getField("pairs").listElements(1, MAX_COUNT).stream()
+                        .map(pair -> pair.listElements(2, 2).stream()
+                                .map(side -> side.getServers(serverCount))
+                                .toList())
+                        .toList());
+            case "heal" -> {
+                step.checkFields("do");
+                yield new Step.Heal();
+            }
+            case "fill" ->
+                new Step.Fill(
+                        step.checkFields("do", "room", "servers", "events", "rate")
+                                .getField("room")
+                                .getChoice(roomClasses.keySet()),
+                        step.getField("servers").getServers(serverCount),
+                        step.getField("events").getInt(0, MAX_COUNT),
+                        step.getField("rate").getDouble(0.001, MAX_RATE, DEFAULT_FILL_RATE));
+            case "await_convergence" ->
+                new Step.AwaitConvergence(step.checkFields("do", "timeout_s")
+                        .getField("timeout_s")
+                        .getDouble(0.001, MAX_SECONDS));
+            default ->
+                readServerFault(Step.Action.valueOf(name.toUpperCase(Locale.ROOT)), step.checkFields("do", "servers"));
+        };
+    }
+
+    private Step readCut(JsonField step) {
+        Set<Integer> assignedServers = new HashSet<>();
+        List<Set<Integer>> groups = step.getField("groups").listElements(2, MAX_COUNT).stream()
+                .map(group -> readDisjoint(group, assignedServers))
+                .toList();
+        return new Step.Cut(groups, step.getField("one_way").getBoolean(false));
+    }
+
+    private Step readServerFault(Step.Action action, JsonField step) {
+        Set<Integer> servers = step.getField("servers").getServers(serverCount);
+        if (action == Step.Action.SNAPSHOT_DISK) {
+            snapshotServers.addAll(servers);
+        } else if (action == Step.Action.RESTORE_DISK && !snapshotServers.containsAll(servers)) {
+            throw step.getField("servers").createError("servers that an earlier snapshot_disk step names");
+        }
+        return new Step.ServerFault(action, servers);
+    }
+
+    private static List<String> listNames(Enum<?>[] values) {
+        return Arrays.stream(values)
+                .map(value -> value.name().toLowerCase(Locale.ROOT))
+                .toList();
+    }
+}

@@ -1,0 +1,140 @@
+package org.dunmore.weft.lab.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.dunmore.weft.lab.cluster.ClusterSpec;
+import org.dunmore.weft.lab.cluster.ResourceUsage;
+import org.dunmore.weft.lab.cluster.ServerEndpoint;
+import org.dunmore.weft.lab.load.Accounts;
+import org.dunmore.weft.lab.load.EventSender;
+import org.dunmore.weft.lab.load.EventTable;
+import org.dunmore.weft.lab.load.GapMeter;
+import org.dunmore.weft.lab.load.LatencyRecorder;
+import org.dunmore.weft.lab.load.Population;
+import org.dunmore.weft.lab.load.RecordFile;
+import org.dunmore.weft.lab.load.RunClock;
+import org.dunmore.weft.lab.load.SendLedger;
+import org.dunmore.weft.lab.load.SyncClients;
+import org.dunmore.weft.lab.load.Topology;
+import org.dunmore.weft.lab.load.TrafficGenerator;
+import org.dunmore.weft.lab.matrix.MatrixClient;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One host's part of a run on a started cluster: set-up, steps, audit and the run record. */
+final class ScenarioRun {
+    private final RunContext context;
+    private final Path runDirectory;
+    private final Path hostDirectory;
+    private final RunReport report;
+
+    ScenarioRun(RunContext context, Path runDirectory) {
+        this.context = context;
+        this.runDirectory = runDirectory;
+        hostDirectory = runDirectory.resolve("host-" + context.scenario().cluster().hostIndex);
+        report = new RunReport(context);
+    }
+
+    /** Returns the report without the checker's violations. Host 0 then holds the whole run record. */
+    ObjectNode runScenario(long startMicros, int syncClientsPerServer) throws IOException {
+        Scenario scenario = context.scenario();
+        Accounts accounts = context.accounts();
+        RunClock clock = context.clock();
+        new RoomSetup(context).setUpRooms();
+
+        LatencyRecorder latencies = new LatencyRecorder(clock, new Topology(scenario.population()));
+        List<String> problems = new ArrayList<>();
+        StepExecutor executor;
+        RunReport.HostTotals totals;
+        double setupSeconds;
+        try (RecordFile sends = new RecordFile(hostDirectory, "sends");
+                RecordFile events = new RecordFile(hostDirectory, "events")) {
+            EventTable table = new EventTable(
+                    events,
+                    context.cluster().getServers().stream()
+                            .collect(Collectors.toMap(ServerEndpoint::name, ServerEndpoint::index)));
+            SendLedger ledger = new SendLedger();
+            GapMeter gapMeter = new GapMeter(scenario.population());
+            EventSender sender = new EventSender(accounts, clock, sends, ledger, latencies, gapMeter);
+            TrafficGenerator traffic = new TrafficGenerator(
+                    scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock);
+            SyncClients syncClients = new SyncClients(accounts, table, latencies, clock);
+            executor = new StepExecutor(
+                    context, new StepExecutor.Clients(traffic, syncClients, ledger, latencies, gapMeter), report);
+            try (syncClients) {
+                syncClients.startClients(syncClientsPerServer);
+                setupSeconds = RunContext.convertToSeconds(context.hosts().awaitBarrier() - startMicros);
+                context.printProgress("set-up took " + setupSeconds + " s");
+                UsageMeter meter = new UsageMeter(context);
+                executor.executeSteps();
+                totals = new RunReport.HostTotals(
+                        addLifetimePeaks(meter.finishMeasurement()),
+                        sender.getOutcomeCounts(),
+                        syncClients.getClientCount(),
+                        context.hosts().getClockErrorMicros());
+                context.printProgress("reading the rooms back");
+                problems.addAll(new RunAudit(context, table, hostDirectory)
+                        .recordRooms(context.findRoomGroups(executor.getTopology())));
+            }
+            problems.addAll(syncClients.getErrors());
+            try (RecordFile timelines = new RecordFile(hostDirectory, "timelines")) {
+                for (int server : accounts.listHonestLocalServers()) {
+                    syncClients.getObserver(server).writeTimelines(timelines, accounts.getUserId(server));
+                }
+            }
+        }
+        context.hosts().uploadRecord(hostDirectory);
+        report.addViolations(
+                "crash", context.hosts().gatherElements(context.cluster().describeCrashes(), String[].class));
+        report.addViolations("read", context.hosts().gatherElements(problems, String[].class));
+        ObjectNode json = report.gatherReport(totals, latencies, setupSeconds);
+        writeRunFile(executor, json.required("clock_error_ms"));
+        return json;
+    }
+
+    /** Replaces sampled peaks by the kernel's, which also cover set-up. */
+    private UsageMeter.Usage addLifetimePeaks(UsageMeter.Usage usage) {
+        Map<Integer, ResourceUsage> servers = context.cluster().readResourceUsage();
+        List<Double> peaks = context.accounts().listHonestLocalServers().stream()
+                .map(server -> requireNonNull(servers.get(server)).peakRssMib())
+                .toList();
+        return new UsageMeter.Usage(usage.cpuSeconds(), peaks, usage.hostCpuPercent(), usage.runnerCpuSeconds());
+    }
+
+    private void writeRunFile(StepExecutor executor, JsonNode clockErrorMs) {
+        Accounts accounts = context.accounts();
+        ClusterSpec spec = context.scenario().cluster();
+        ObjectNode run = MatrixClient.createObject()
+                .put("host_count", context.hosts().getHostCount())
+                .put("converged", executor.isConverged())
+                .set("clock_error_ms", clockErrorMs)
+                .set("scenario", context.scenario().source())
+                .putPOJO("steps", executor.getStepRecords())
+                .putPOJO("final_groups", context.findRoomGroups(executor.getTopology()));
+        ArrayNode servers = run.putArray("servers");
+        for (ServerEndpoint server : context.cluster().getServers()) {
+            servers.addObject()
+                    .put("name", server.name())
+                    .put("host", spec.getHostIndexOf(server.index()))
+                    .put("behavior", spec.hostileBehaviors.get(server.index()))
+                    .put("observer", accounts.getUserId(server.index()));
+        }
+        ArrayNode rooms = run.putArray("rooms");
+        for (Population.Room room : context.getRooms()) {
+            rooms.addObject()
+                    .put("room_id", accounts.getRoomId(room.index()))
+                    .put("room_class", room.className())
+                    .put("creator", accounts.getUserId(room.creator()))
+                    .putPOJO("servers", room.servers());
+        }
+        JsonMapper.shared().writeValue(runDirectory.resolve("run.json"), run);
+    }
+}

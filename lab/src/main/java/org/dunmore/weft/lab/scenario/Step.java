@@ -1,0 +1,34 @@
+package org.dunmore.weft.lab.scenario;
+
+import java.util.List;
+import java.util.Set;
+
+/** One step of a scenario. */
+sealed interface Step {
+    record Load(double rate) implements Step {}
+
+    record Wait(double seconds) implements Step {}
+
+    record Cut(List<Set<Integer>> groups, boolean oneWay) implements Step {}
+
+    /** Each pair has two sets of servers. */
+    record Block(List<List<Set<Integer>>> pairs) implements Step {}
+
+    record Heal() implements Step {}
+
+    record Fill(String roomClass, Set<Integer> servers, int messageCount, double rate) implements Step {}
+
+    record ServerFault(Action action, Set<Integer> servers) implements Step {}
+
+    record AwaitConvergence(double timeoutSeconds) implements Step {}
+
+    enum Action {
+        KILL,
+        START,
+        PAUSE,
+        RESUME,
+        SNAPSHOT_DISK,
+        RESTORE_DISK,
+        WIPE_DISK
+    }
+}

@@ -1,0 +1,334 @@
+package org.dunmore.weft.lab.scenario;
+
+import static org.dunmore.weft.lab.scenario.RunContext.convertToSeconds;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.dunmore.weft.lab.cluster.Cluster;
+import org.dunmore.weft.lab.load.Accounts;
+import org.dunmore.weft.lab.load.GapMeter;
+import org.dunmore.weft.lab.load.LatencyRecorder;
+import org.dunmore.weft.lab.load.Population;
+import org.dunmore.weft.lab.load.RunClock;
+import org.dunmore.weft.lab.load.SendLedger;
+import org.dunmore.weft.lab.load.SyncClients;
+import org.dunmore.weft.lab.load.Tasks;
+import org.dunmore.weft.lab.load.Topology;
+import org.dunmore.weft.lab.load.TrafficGenerator;
+import org.dunmore.weft.lab.matrix.MatrixClient;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Runs a scenario's steps. Every host runs every step, for its own servers, and a barrier follows each. */
+final class StepExecutor {
+    private static final int MAX_HEAL_JITTER_MS = 1000;
+
+    /** The clients of a run. */
+    record Clients(
+            TrafficGenerator traffic,
+            SyncClients syncClients,
+            SendLedger ledger,
+            LatencyRecorder latencies,
+            GapMeter gapMeter) {}
+
+    /** The start of the next await's clock. */
+    private record HealClock(long startMicros, UsageMeter meter) {}
+
+    private final RunContext context;
+    private final Clients clients;
+    private final RunReport report;
+    private final Cluster cluster;
+    private final RunClock clock;
+    private final List<JsonNode> stepRecords = new ArrayList<>();
+    private final Set<Integer> replacedDisks = new HashSet<>();
+    private Topology topology;
+    private @Nullable HealClock healClock;
+    private long lastCutOrHealMicros;
+
+    /** Whether a heal since the previous await is still in force, so that its bytes count. */
+    private boolean isCountingCutBytes;
+
+    private long earlierContactBytes;
+    private boolean isConverged;
+
+    StepExecutor(RunContext context, Clients clients, RunReport report) {
+        this.context = context;
+        this.clients = clients;
+        this.report = report;
+        cluster = context.cluster();
+        clock = context.clock();
+        topology = new Topology(context.scenario().population());
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+
+    List<JsonNode> getStepRecords() {
+        return stepRecords;
+    }
+
+    /** Returns whether the last step was an await at load 0 that succeeded. */
+    boolean isConverged() {
+        return isConverged;
+    }
+
+    /** Runs the steps until the last, or until an await times out. */
+    void executeSteps() throws IOException {
+        List<Step> steps = context.scenario().steps();
+        int lastZeroLoadIndex = steps.lastIndexOf(new Step.Load(0));
+        long startMicros = context.hosts().awaitBarrier();
+        startAttacks();
+        boolean hasTimedOut = false;
+        for (int index = 0; index < steps.size() && !hasTimedOut; index++) {
+            JsonNode source = context.scenario().getStepSource(index);
+            context.printProgress("step " + index + ": " + source);
+            if (index == lastZeroLoadIndex) {
+                writeAttackFile("stop-attacks", "");
+            }
+            isConverged = false;
+            switch (steps.get(index)) {
+                case Step.Load load -> clients.traffic.setLoad(load.rate());
+                case Step.Wait wait -> waitSeconds(index, wait.seconds());
+                case Step.Cut cut -> cutNetwork(cut);
+                case Step.Block block -> blockPairs(block);
+                case Step.Heal _ -> healNetwork();
+                case Step.Fill fill -> fillRooms(fill);
+                case Step.ServerFault fault -> applyFault(fault);
+                case Step.AwaitConvergence await -> hasTimedOut = !awaitConvergence(index, startMicros, await);
+            }
+            long endMicros = context.hosts().awaitBarrier();
+            if (steps.get(index) instanceof Step.Cut || steps.get(index) instanceof Step.Heal) {
+                lastCutOrHealMicros = endMicros;
+            }
+            stepRecords.add(MatrixClient.createObject()
+                    .put("start_ms", startMicros / 1000)
+                    .put("end_ms", endMicros / 1000)
+                    .set("step", source));
+            startMicros = endMicros;
+        }
+        clients.traffic.setLoad(0);
+    }
+
+    private void startAttacks() throws IOException {
+        Population.Room firstRoom = context.getRooms().getFirst();
+        writeAttackFile("start-attacks", context.accounts().getRoomId(firstRoom.index()));
+        for (Map.Entry<Integer, String> hostile :
+                context.scenario().cluster().hostileBehaviors.entrySet()) {
+            if (hostile.getValue().equals("backdate_after_ban")
+                    && context.accounts().isLocal(firstRoom.creator())
+                    && !clients.traffic.getModeration().banUserOf(firstRoom, hostile.getKey())) {
+                throw new IOException("the first room's creator could not ban a user of server " + hostile.getKey());
+            }
+        }
+    }
+
+    /** Renames the file into place, so that a hostile server never reads it partly written. */
+    private void writeAttackFile(String name, String content) throws IOException {
+        for (int server : context.scenario().population().hostileServers()) {
+            if (context.accounts().isLocal(server)) {
+                Path file = cluster.getConfigFile(server).resolveSibling(name);
+                Files.move(Files.writeString(file.resolveSibling(name + ".partial"), content), file);
+            }
+        }
+    }
+
+    private void waitSeconds(int index, double seconds) throws IOException {
+        long endMicros = clock.getMicros() + Math.round(seconds * 1e6);
+        if (clients.traffic.isLoadRunning() || seconds == 0) {
+            clock.sleepUntil(endMicros);
+            return;
+        }
+        Map<Integer, Long> bytesBefore = cluster.readFederationBytes();
+        clock.sleepUntil(endMicros);
+        Map<Integer, Long> bytesAfter = cluster.readFederationBytes();
+        List<Double> rates = new ArrayList<>();
+        List<Double> meteredRates = new ArrayList<>();
+        for (int server : context.accounts().listHonestLocalServers()) {
+            if (topology.isRunning(server)) {
+                double rate =
+                        (bytesAfter.getOrDefault(server, 0L) - bytesBefore.getOrDefault(server, 0L)) * 8 / seconds;
+                (context.scenario().cluster().metered.contains(server) ? meteredRates : rates).add(rate);
+            }
+        }
+        report.addIdleWait(
+                index,
+                topology.hasDrops(),
+                context.hosts().gatherElements(rates, Double[].class),
+                context.hosts().gatherElements(meteredRates, Double[].class));
+    }
+
+    private void cutNetwork(Step.Cut cut) throws IOException {
+        endContact();
+        restartHealClock();
+        changeTopology(topology.withCut(cut.groups()), true);
+        cluster.cutGroups(cut.groups(), cut.oneWay());
+    }
+
+    private void blockPairs(Step.Block block) throws IOException {
+        for (List<Set<Integer>> pair : block.pairs()) {
+            changeTopology(topology.withBlock(pair.getFirst(), pair.getLast()), true);
+            cluster.blockPair(pair.getFirst(), pair.getLast());
+        }
+    }
+
+    private void healNetwork() throws IOException {
+        if (context.hosts().isFirstHost()) {
+            clock.sleepMillis(ThreadLocalRandom.current().nextInt(MAX_HEAL_JITTER_MS));
+        }
+        endContact();
+        isCountingCutBytes = true;
+        context.hosts().awaitBarrier();
+        changeTopology(topology.withoutDrops(), false);
+        restartHealClock();
+        cluster.healNetwork();
+    }
+
+    private void endContact() throws IOException {
+        earlierContactBytes += isCountingCutBytes ? cluster.readCutBytes() : 0;
+        isCountingCutBytes = false;
+    }
+
+    private void fillRooms(Step.Fill fill) {
+        Set<Integer> servers =
+                fill.servers().stream().filter(topology::isRunning).collect(Collectors.toSet());
+        clients.traffic.fillRooms(fill.roomClass(), servers, fill.messageCount(), fill.rate());
+    }
+
+    private void applyFault(Step.ServerFault fault) throws IOException {
+        Set<Integer> servers = fault.servers();
+        switch (fault.action()) {
+            case KILL -> {
+                changeTopology(topology.withKilled(servers, true), false);
+                cluster.killServers(servers);
+            }
+            case PAUSE -> {
+                changeTopology(topology.withPaused(servers, true), false);
+                cluster.pauseServers(servers);
+            }
+            case START -> {
+                restartHealClock();
+                cluster.startServers(servers);
+                recreateAccounts(servers);
+                context.hosts().awaitBarrier();
+                changeTopology(topology.withKilled(servers, false), false);
+            }
+            case RESUME -> {
+                restartHealClock();
+                cluster.resumeServers(servers);
+                changeTopology(topology.withPaused(servers, false), false);
+            }
+            case SNAPSHOT_DISK -> cluster.snapshotDisks(servers);
+            case RESTORE_DISK -> {
+                cluster.restoreDisks(servers);
+                handleDiskReplacement(servers);
+            }
+            case WIPE_DISK -> {
+                cluster.wipeDisks(servers);
+                handleDiskReplacement(servers);
+            }
+        }
+    }
+
+    private void handleDiskReplacement(Set<Integer> servers) {
+        replacedDisks.addAll(servers);
+        clients.ledger.removeOrigins(servers);
+        clients.syncClients.handleDiskReplacement(servers);
+    }
+
+    /** Acts as the operator of each server whose replaced disk does not know its users' access tokens. */
+    private void recreateAccounts(Set<Integer> servers) {
+        List<Integer> candidates = servers.stream()
+                .filter(replacedDisks::contains)
+                .filter(context.accounts()::isLocal)
+                .toList();
+        Tasks.processItems(candidates, Integer.MAX_VALUE, server -> {
+            Accounts accounts = context.accounts();
+            for (int user : context.scenario().population().listUsersOf(server)) {
+                if (!accounts.getClient(user).checkLogin().join()) {
+                    String password = UUID.randomUUID().toString();
+                    context.admin().createUser(accounts.getServer(server), Accounts.getUsername(user), password);
+                    accounts.logInUser(user, password);
+                }
+            }
+        });
+    }
+
+    private void changeTopology(Topology next, boolean addsDrops) {
+        topology = next;
+        clients.latencies.changeTopology(next, addsDrops);
+        clients.gapMeter.changeTopology(next);
+    }
+
+    private HealClock restartHealClock() {
+        if (healClock != null) {
+            healClock.meter.finishMeasurement();
+        }
+        UsageMeter meter = new UsageMeter(context).startSampling();
+        healClock = new HealClock(clock.getMicros(), meter);
+        return healClock;
+    }
+
+    /** Returns false after a timeout. */
+    private boolean awaitConvergence(int index, long stepStartMicros, Step.AwaitConvergence step) throws IOException {
+        HealClock started = healClock != null ? healClock : restartHealClock();
+        healClock = null;
+        boolean isIdle = !clients.traffic.isLoadRunning();
+        ConvergenceWaiter waiter = new ConvergenceWaiter(
+                context,
+                clients.ledger,
+                clients.syncClients,
+                new ConvergenceWaiter.Goal(
+                        topology,
+                        isIdle ? Long.MAX_VALUE : lastCutOrHealMicros,
+                        replacedDisks,
+                        stepStartMicros + Math.round(step.timeoutSeconds() * 1e6)));
+        ConvergenceWaiter.Result result = waiter.awaitServers(isIdle);
+
+        long cutBytes = isCountingCutBytes ? cluster.readCutBytes() : 0;
+        AwaitReport.HostFigures figures = new AwaitReport.HostFigures(
+                started.meter.finishMeasurement(),
+                clients.gapMeter.takeGap(),
+                cutBytes,
+                earlierContactBytes + cutBytes);
+        isCountingCutBytes = false;
+        earlierContactBytes = 0;
+        List<String> problems = result.problems().isEmpty() ? waiter.awaitClients() : result.problems();
+        long clientsEndMicros = context.hosts().awaitBarrier();
+        clients.latencies.finishHeal();
+
+        AwaitReport await = new AwaitReport(
+                index,
+                Collections.min(context.hosts().gatherValues(started.startMicros, Long.class)),
+                stepStartMicros,
+                result,
+                clientsEndMicros,
+                context.hosts().gatherValues(figures, AwaitReport.HostFigures.class));
+        report.addAwait(await);
+        report.addViolations(
+                "timeout",
+                problems.stream()
+                        .map(problem -> "step " + index + " timed out: " + problem)
+                        .toList());
+        if (problems.isEmpty()) {
+            report.addViolations(
+                    "P4",
+                    await.describeLateConvergence(context.scenario().cluster().links).stream()
+                            .toList());
+            context.printProgress("servers converged in %.3f s, clients caught up in %.3f s"
+                    .formatted(await.getSeconds(), convertToSeconds(clientsEndMicros - await.clockStartMicros())));
+        }
+        isConverged = isIdle && problems.isEmpty();
+        return problems.isEmpty();
+    }
+}
