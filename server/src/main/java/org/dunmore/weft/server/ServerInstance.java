@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.server.admin.AdminApi;
 import org.dunmore.weft.server.admin.AdminContext;
 import org.dunmore.weft.server.client.ClientApi;
@@ -116,8 +118,14 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
 
     private Components createComponents() {
         ServerConfig config = setup.config();
-        StandaloneNode node = new StandaloneNode(
-                new RoomRegistry(committer.getStore(), setup.identity(), setup.time()::getWallMillis));
+        ServerConfig.Federation federation = config.federation();
+        Node node = new Node(
+                setup.identity(),
+                setup.trustRoot(),
+                new NodeSettings(federation.addresses(), federation.site(), federation.metered(), federation.seeds()),
+                committer.getStore(),
+                setup.time(),
+                new SplittableRandom());
         ProtocolDriver newDriver = new ProtocolDriver(
                 node,
                 eventLoop,

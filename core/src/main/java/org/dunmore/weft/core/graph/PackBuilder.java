@@ -3,7 +3,6 @@ package org.dunmore.weft.core.graph;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,8 @@ public final class PackBuilder {
     private static final int TARGET_WEIGHT = Pack.MAX_WEIGHT * 3 / 4;
 
     /**
+     * A pack and where the next one starts.
+     *
      * @param pack null if the range up to {@code endPosition} holds nothing to send
      * @param events the stored form of the pack's entries
      */
@@ -98,15 +99,12 @@ public final class PackBuilder {
                 position -> position < firstPosition ? -1 : entryIndexes[position - firstPosition];
 
         IntRBTreeSet externalSet = new IntRBTreeSet();
-        BitSet extended = new BitSet(events.size());
         for (int index = 0; index < events.size(); index++) {
             int[] cited = parentPositions.get(index);
             for (int i = 0; i < cited.length; i++) {
                 int entryIndex = entryIndexOf.applyAsInt(cited[i]);
                 if (entryIndex < 0) {
                     externalSet.add(cited[i]);
-                } else if (i == 0 && events.get(index).getSequence() > 1) {
-                    extended.set(entryIndex);
                 }
             }
         }
@@ -133,7 +131,7 @@ public final class PackBuilder {
                     references,
                     event.getTimestamp(),
                     bodies.get(index),
-                    extended.get(index) ? null : event.getSignature()));
+                    event.getSignature()));
         }
         List<EventId> externalIds = Arrays.stream(externalPositions)
                 .mapToObj(position -> room.getEvent(position).getId())

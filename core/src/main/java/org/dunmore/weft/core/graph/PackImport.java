@@ -194,6 +194,10 @@ public final class PackImport {
         }
     }
 
+    public int getWeight() {
+        return pack.entries().stream().mapToInt(Pack.Entry::getWeight).sum();
+    }
+
     public int getNewCount() {
         return newCount;
     }

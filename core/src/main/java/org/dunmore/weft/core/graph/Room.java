@@ -140,7 +140,7 @@ public final class Room {
         return stateGraph.getWorkCount();
     }
 
-    StateGraph getStateGraph() {
+    public StateGraph getStateGraph() {
         return stateGraph;
     }
 

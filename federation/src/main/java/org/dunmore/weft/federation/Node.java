@@ -1,0 +1,298 @@
+package org.dunmore.weft.federation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.crypto.Revocation;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.federation.fanout.DirectDissemination;
+import org.dunmore.weft.federation.gateway.HandOvers;
+import org.dunmore.weft.federation.gateway.HolderCounter;
+import org.dunmore.weft.federation.gateway.InviteInbox;
+import org.dunmore.weft.federation.gateway.JoinFetcher;
+import org.dunmore.weft.federation.gateway.MembershipOutbox;
+import org.dunmore.weft.federation.gateway.Requests;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.HoldersQuery;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.Query;
+import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.Response;
+import org.dunmore.weft.federation.wire.Message.RoomMessage;
+
+/** One server's federation: its rooms, its peers, and the protocol between them. */
+public final class Node implements Protocol, RoomGateway {
+    private static final long MAX_POLL_DELAY_MILLIS = 1000;
+
+    /**
+     * A peer from which this server takes no events in a room for now.
+     *
+     * @param evidence what the peer did
+     */
+    public record Suspension(RoomId roomId, String serverName, long remainingMillis, String evidence) {}
+
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final PeerManager peers;
+    private final Replicator replicator;
+    private final Requests requests;
+    private final HolderCounter holderCounter;
+    private final JoinFetcher joinFetcher;
+    private final InviteInbox inviteInbox;
+    private final MembershipOutbox outbox;
+    private final HandOvers handOvers;
+
+    public Node(
+            ServerIdentity identity,
+            TrustRoot trustRoot,
+            NodeSettings settings,
+            KeyValueStore store,
+            TimeSource time,
+            RandomGenerator random) {
+        scheduler = new Scheduler(time, random);
+        context = new NodeContext(
+                identity,
+                trustRoot,
+                settings,
+                store,
+                new RoomRegistry(store, identity, time::getWallMillis),
+                scheduler);
+        peers = new PeerManager(context, new PeerListener());
+        handOvers = new HandOvers(context, peers);
+        replicator = new Replicator(
+                context, peers, replica -> new DirectDissemination(context, peers, replica), handOvers::startHandOver);
+        requests = new Requests(scheduler, peers);
+        holderCounter = new HolderCounter(scheduler, replicator, requests);
+        joinFetcher = new JoinFetcher(context, peers, replicator);
+        inviteInbox = new InviteInbox(context);
+        outbox = new MembershipOutbox(context, peers);
+        peers.start();
+        replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
+    }
+
+    public RoomRegistry getRooms() {
+        return context.rooms();
+    }
+
+    /** Returns every other server that this one knows of. */
+    public List<PeerStatus> getPeerStatuses() {
+        return peers.getDirectory().getPeers().stream()
+                .filter(peer -> !peer.getName().equals(context.getServerName()))
+                .map(peer -> peer.getStatus(scheduler.getNow()))
+                .toList();
+    }
+
+    public List<Suspension> getSuspensions() {
+        return replicator.getReplicas().stream()
+                .flatMap(replica -> replica.getLinks().stream()
+                        .filter(RoomLink::isSuspended)
+                        .map(link -> new Suspension(
+                                replica.getRoom().getId(),
+                                link.getPeer().getName(),
+                                link.getBudget().getSuspendedUntil() - scheduler.getNow(),
+                                link.getBudget().getEvidence())))
+                .toList();
+    }
+
+    /** Stores a revocation and spreads it. Throws {@link MalformedDataException} unless the root key signed it. */
+    public void addRevocation(Revocation revocation) {
+        peers.getDirectory().addRevocation(revocation);
+    }
+
+    @Override
+    public void onDialed(long connectionId, int roundTripMillis) {
+        peers.handleDialed(connectionId, roundTripMillis);
+    }
+
+    @Override
+    public void onSecured(long connectionId, ServerCertificate certificate) {
+        peers.handleSecured(connectionId, certificate);
+    }
+
+    @Override
+    public long onAccepted(ServerCertificate certificate, int roundTripMillis) {
+        return peers.handleAccepted(certificate, roundTripMillis);
+    }
+
+    @Override
+    public void onFrame(long connectionId, byte[] frame) {
+        peers.handleFrame(connectionId, frame);
+    }
+
+    @Override
+    public void onWritten(long connectionId, int frameBytes) {
+        peers.handleWritten(connectionId, frameBytes);
+    }
+
+    @Override
+    public void onClosed(long connectionId) {
+        peers.handleClosed(connectionId);
+    }
+
+    @Override
+    public void onSynced(long token) {
+        scheduler.completeSync(token);
+    }
+
+    @Override
+    public void setStorageAvailable(boolean available) {
+        peers.setStorageAvailable(available);
+    }
+
+    @Override
+    public long poll() {
+        peers.runInboundWork();
+        replicator.publishAppended();
+        scheduler.runDueTimers();
+        peers.runOutboundWork();
+        if (peers.hasWork() || replicator.hasUnpublishedEvents()) {
+            return 0;
+        }
+        return Math.clamp(scheduler.getNextDueMillis() - scheduler.getNow(), 0, MAX_POLL_DELAY_MILLIS);
+    }
+
+    @Override
+    public List<Effect> drainEffects() {
+        return scheduler.drainEffects();
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareSend(RoomId roomId) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return replica == null
+                ? CompletableFuture.completedFuture(null)
+                : replica.getRecovery().copy();
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        return joinFetcher.prepareJoin(
+                roomId,
+                userId,
+                Stream.concat(inviteInbox.findInvitingServer(userId, roomId).stream(), candidateServers.stream())
+                        .toList());
+    }
+
+    @Override
+    public List<RemoteInvite> getInvites(String userId) {
+        return inviteInbox.getInvites(userId);
+    }
+
+    @Override
+    public void deleteInvite(String userId, RoomId roomId) {
+        inviteInbox.deleteInvite(userId, roomId);
+    }
+
+    @Override
+    public void addInviteListener(Consumer<String> listener) {
+        inviteInbox.addListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> query(String serverName, byte[] request) {
+        return requests.sendQuery(serverName, request);
+    }
+
+    @Override
+    public void setQueryHandler(BiFunction<String, byte[], byte[]> handler) {
+        requests.setQueryHandler(handler);
+    }
+
+    @Override
+    public long getHandOverMillis(RoomId roomId, int position, String serverName) {
+        Room room = context.rooms().findRoom(roomId);
+        return room == null || serverName.equals(context.getServerName())
+                ? -1
+                : outbox.getHandOverMillis(room, position);
+    }
+
+    @Override
+    public RoomStatus getRoomStatus(RoomId roomId) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return replica == null
+                ? new RoomStatus(List.of(), Map.of(), 0)
+                : new RoomStatus(
+                        List.copyOf(replica.getRoom().getServers().getJoinedServers()),
+                        replica.getDissemination().getUnreachableMembers(),
+                        replica.getPendingEventCount());
+    }
+
+    @Override
+    public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
+        return holderCounter.countHolders(roomId, eventId);
+    }
+
+    private final class PeerListener implements PeerManager.Listener {
+        private static final int REQUEST_COST = 200;
+
+        @Override
+        public void onConnected(Connection connection) {
+            outbox.handleConnected();
+        }
+
+        @Override
+        public void onDisconnected(Connection connection) {
+            replicator.handleDisconnected(connection);
+        }
+
+        @Override
+        public void onPeerChanged(Peer peer) {
+            replicator.handlePeerChanged(peer);
+        }
+
+        @Override
+        public boolean onStreamMessage(Connection connection, Message message) {
+            return replicator.routeStreamMessage(connection, message);
+        }
+
+        @Override
+        public long onMessage(Connection connection, Message message) {
+            switch (message) {
+                case Query query -> {
+                    return requests.handleQuery(connection, query);
+                }
+                case Response response -> requests.handleResponse(connection, response);
+                case HoldersQuery query -> holderCounter.handleQuery(connection, query);
+                case Invite invite -> inviteInbox.handleInvite(connection, invite);
+                case Receipt receipt -> {
+                    outbox.handleReceipt(connection, receipt);
+                    handOvers.handleReceipt(connection, receipt);
+                }
+                case Offer offer -> {
+                    handOvers.answerOffer(connection, offer);
+                    replicator.handleMessage(connection, offer);
+                }
+                case RoomMessage roomMessage -> {
+                    return replicator.handleMessage(connection, roomMessage);
+                }
+                default -> {
+                    // The rest of a stream that this server has cancelled.
+                    return message instanceof PackChunk chunk ? chunk.bytes().length / 500 : 0;
+                }
+            }
+            return REQUEST_COST;
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package org.dunmore.weft.federation.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a room's history from one candidate server after another, so that a local user can join. */
+public final class JoinFetcher {
+    private static final int MAX_CANDIDATES = 24;
+    private static final int MAX_WAITING_JOINS = 4096;
+    private static final long POLL_MILLIS = 50;
+    private static final long CONNECT_TIMEOUT_MILLIS = 8000;
+    private static final long UNREACHABLE_TIMEOUT_MILLIS = 1000;
+    private static final long STALL_TIMEOUT_MILLIS = 15_000;
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final Replicator replicator;
+
+    /** The joins of each room. Only the first fetches: after it, the others usually find the server joined. */
+    private final Map<RoomId, ArrayDeque<Join>> joinsByRoom = new HashMap<>();
+
+    private int waitingCount;
+
+    public JoinFetcher(NodeContext context, PeerManager peers, Replicator replicator) {
+        this.context = context;
+        this.peers = peers;
+        this.replicator = replicator;
+    }
+
+    public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        if (isJoined(roomId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (waitingCount >= MAX_WAITING_JOINS) {
+            return CompletableFuture.failedFuture(new RemoteFailureException(
+                    RemoteFailureException.Reason.UNREACHABLE, MAX_WAITING_JOINS + " joins are already waiting"));
+        }
+        Join join = new Join(roomId, userId, candidateServers);
+        ArrayDeque<Join> joins = joinsByRoom.computeIfAbsent(roomId, _ -> new ArrayDeque<>());
+        joins.add(join);
+        waitingCount++;
+        if (joins.size() == 1) {
+            join.tryNextCandidate();
+        }
+        return join.future;
+    }
+
+    private boolean isJoined(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        return room != null && room.getServers().isJoined(context.getServerName());
+    }
+
+    private final class Join {
+        final CompletableFuture<Void> future = new CompletableFuture<>();
+        private final RoomId roomId;
+        private final String userId;
+        private final Iterator<Peer> candidates;
+        private boolean anyUnreachable;
+        private boolean anyForbidden;
+        private int attemptNumber;
+
+        Join(RoomId roomId, String userId, List<String> candidateServers) {
+            this.roomId = roomId;
+            this.userId = userId;
+            RoomReplica replica = replicator.findReplica(roomId);
+            Set<Peer> ordered = new LinkedHashSet<>();
+            candidateServers.stream()
+                    .map(peers.getDirectory()::findPeer)
+                    .filter(Objects::nonNull)
+                    .forEach(ordered::add);
+            anyUnreachable = ordered.size() < new HashSet<>(candidateServers).size();
+            ordered.addAll(replica == null ? List.of() : replica.getMembers());
+            peers.getConnections().forEach(connection -> ordered.add(connection.getPeer()));
+            ordered.removeIf(peer -> peer.getName().equals(context.getServerName()));
+            candidates = ordered.stream().limit(MAX_CANDIDATES).iterator();
+        }
+
+        void tryNextCandidate() {
+            attemptNumber++;
+            if (attemptNumber == 1 && isJoined(roomId)) {
+                finish(null);
+            } else if (candidates.hasNext()) {
+                awaitConnection(candidates.next(), context.scheduler().getNow());
+            } else if (anyForbidden) {
+                finish(new RemoteFailureException(
+                        RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
+            } else if (isEmptyLocalRoom()) {
+                finish(null);
+            } else if (anyUnreachable) {
+                finish(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE, "no server of room " + roomId + " is reachable"));
+            } else {
+                finish(new RemoteFailureException(
+                        RemoteFailureException.Reason.NOT_FOUND, "no server knows room " + roomId));
+            }
+        }
+
+        /** A room that every user has left can be joined from the local history. */
+        private boolean isEmptyLocalRoom() {
+            Room room = context.rooms().findRoom(roomId);
+            return room != null
+                    && context.rooms().findOwnOrigin(room) != null
+                    && room.getServers().getJoinedServers().isEmpty();
+        }
+
+        private void awaitConnection(Peer peer, long startMillis) {
+            long now = context.scheduler().getNow();
+            if (peer.isConnected() && !replicator.openReplica(roomId).isSuspended(peer)) {
+                RoomLink link = replicator.openReplica(roomId).getLink(peer);
+                link.fetchForJoin(userId, this::handleStatus);
+                watchProgress(link, attemptNumber, now);
+            } else if (now - startMillis
+                    > (peer.isUnreachable()
+                            ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
+                            : CONNECT_TIMEOUT_MILLIS)) {
+                handleStatus(null);
+            } else {
+                peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
+                context.scheduler().schedule(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
+            }
+        }
+
+        private void watchProgress(RoomLink link, int watchedAttempt, long startMillis) {
+            if (attemptNumber != watchedAttempt) {
+                return;
+            }
+            long deadline = Math.max(startMillis, link.getIdleSinceMillis()) + STALL_TIMEOUT_MILLIS;
+            if (context.scheduler().getNow() >= deadline) {
+                link.endJoinFetch(null);
+            } else {
+                replicator.openReplica(roomId);
+                context.scheduler().schedule(deadline, () -> watchProgress(link, watchedAttempt, startMillis));
+            }
+        }
+
+        private void handleStatus(@Nullable Status status) {
+            attemptNumber++;
+            anyUnreachable |= status == null;
+            anyForbidden |= status == Status.FORBIDDEN;
+            // Continues from a timer, because the callers of the future append events.
+            boolean fetched = status == Status.CAUGHT_UP && context.rooms().findRoom(roomId) != null;
+            context.scheduler().schedule(0, fetched ? () -> finish(null) : this::tryNextCandidate);
+        }
+
+        private void finish(@Nullable RemoteFailureException failure) {
+            if (failure == null) {
+                future.complete(null);
+            } else {
+                future.completeExceptionally(failure);
+            }
+            ArrayDeque<Join> joins = requireNonNull(joinsByRoom.get(roomId));
+            joins.remove();
+            waitingCount--;
+            if (joins.isEmpty()) {
+                joinsByRoom.remove(roomId);
+            } else {
+                context.scheduler().schedule(0, joins.element()::tryNextCandidate);
+            }
+        }
+    }
+}

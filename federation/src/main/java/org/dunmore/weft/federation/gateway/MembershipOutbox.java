@@ -1,0 +1,238 @@
+package org.dunmore.weft.federation.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomServers;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a user's server directly of the invites, kicks and bans that this server wrote about that user, because the
+ * room's links reach only servers that are joined. Entries are stored, so they outlast splits and restarts.
+ */
+public final class MembershipOutbox {
+    private static final long ACTIVE_INTERVAL_MILLIS = 500;
+    private static final long DORMANT_INTERVAL_MILLIS = 10_000;
+    private static final int MAX_HAND_OVER_RECORDS = 16_384;
+    private static final List<String> STRIPPED_TYPES = List.of(
+            EventTypes.CREATE,
+            EventTypes.JOIN_RULES,
+            "m.room.name",
+            "m.room.topic",
+            "m.room.avatar",
+            "m.room.canonical_alias",
+            "m.room.encryption");
+
+    /** A member event that this server wrote about a remote user. */
+    private static final class Entry {
+        final Room room;
+        final int position;
+        final EventId eventId;
+        final String userId;
+        final boolean invite;
+        final Backoff backoff = new Backoff(1000, 30_000);
+
+        /** Whether the user's server has stored the invite. The entry stays, to withdraw the invite if it is revoked. */
+        boolean delivered;
+
+        boolean withdrawing;
+
+        Entry(Room room, int position) {
+            this.room = room;
+            this.position = position;
+            StoredEvent event = room.getEvent(position);
+            eventId = event.getId();
+            userId = requireNonNull(event.getBody().stateKey());
+            invite = room.getState(event.getFrontierAfter()).getMembership(userId) == Membership.INVITE;
+        }
+
+        String getServerName() {
+            return Identifiers.getServerName(userId);
+        }
+
+        byte[] getKey() {
+            return Table.OUTBOX.createKey(room.getNumber(), position);
+        }
+    }
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final Alarm alarm;
+    private final Map<EventId, Entry> entries = new LinkedHashMap<>();
+    private final LinkedHashMap<EventId, Long> handOverMillis = new LinkedHashMap<>();
+
+    public MembershipOutbox(NodeContext context, PeerManager peers) {
+        this.context = context;
+        this.peers = peers;
+        alarm = new Alarm(context.scheduler(), this::sendDueEntries);
+        Map<List<Integer>, Boolean> stored = new LinkedHashMap<>();
+        context.store().scanPrefix(Table.OUTBOX.createKey(), (key, value) -> {
+            ByteReader reader = new ByteReader(key, 1, key.length);
+            stored.put(List.of(reader.readInt(), reader.readInt()), value.length > 0);
+            return true;
+        });
+        stored.forEach((key, delivered) ->
+                addEntry(new Entry(requireNonNull(context.rooms().findRoom(key.getFirst())), key.getLast())).delivered =
+                        delivered);
+        context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
+    }
+
+    public long getHandOverMillis(Room room, int position) {
+        EventId eventId = room.getEvent(position).getId();
+        if (!handOverMillis.containsKey(eventId) && !entries.containsKey(eventId)) {
+            addEntry(new Entry(room, position));
+        }
+        return handOverMillis.getOrDefault(eventId, -1L);
+    }
+
+    public void handleConnected() {
+        if (!entries.isEmpty()) {
+            alarm.wakeNow();
+        }
+    }
+
+    public void handleReceipt(Connection connection, Receipt receipt) {
+        Entry entry = entries.get(receipt.eventId());
+        if (entry == null || !entry.getServerName().equals(connection.getPeer().getName())) {
+            return;
+        }
+        if (!entry.invite) {
+            handOverMillis.putIfAbsent(entry.eventId, context.scheduler().getNow());
+            if (handOverMillis.size() > MAX_HAND_OVER_RECORDS) {
+                handOverMillis.pollFirstEntry();
+            }
+            if (receipt.settled() || entry.room.getServers().isJoined(entry.getServerName())) {
+                removeEntry(entry);
+            }
+        } else if (entry.withdrawing) {
+            removeEntry(entry);
+        } else if (receipt.settled() && !entry.delivered) {
+            entry.delivered = true;
+            entry.backoff.reset();
+            context.store().put(entry.getKey(), new byte[1]);
+        }
+    }
+
+    private void handleMemberEvent(Room room, StoredEvent event) {
+        String userId = event.getBody().stateKey();
+        if (userId == null
+                || !room.getOrigin(event).getCertificate().name().equals(context.getServerName())
+                || Identifiers.getServerName(userId).equals(context.getServerName())) {
+            return;
+        }
+        Entry entry = new Entry(room, event.getPosition());
+        context.store().put(entry.getKey(), new byte[0]);
+        context.scheduler().runAfterSync(() -> addEntry(entry));
+    }
+
+    private Entry addEntry(Entry entry) {
+        entries.put(entry.eventId, entry);
+        alarm.wakeNow();
+        return entry;
+    }
+
+    private void removeEntry(Entry entry) {
+        entries.remove(entry.eventId);
+        context.store().delete(entry.getKey());
+    }
+
+    private void sendDueEntries() {
+        long now = context.scheduler().getNow();
+        for (Entry entry : List.copyOf(entries.values())) {
+            StateEvent current = entry.room.getCurrentState().get(EventTypes.MEMBER, entry.userId);
+            Message message = entry.invite ? selectInviteMessage(entry, current) : selectRemovalMessage(entry, current);
+            if (message == null) {
+                alarm.wakeAfter(DORMANT_INTERVAL_MILLIS);
+                continue;
+            }
+            Peer peer = peers.getDirectory().getPeer(entry.getServerName());
+            peers.getDialer().demand(peer, entry.invite ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+            Connection connection = peer.getConnection();
+            if (connection != null && now >= entry.backoff.getEndMillis()) {
+                entry.backoff.recordFailure(now);
+                connection.send(message);
+            }
+            alarm.wakeAfter(ACTIVE_INTERVAL_MILLIS);
+        }
+    }
+
+    private @Nullable Message selectInviteMessage(Entry entry, @Nullable StateEvent current) {
+        if (current != null && current.position() == entry.position) {
+            boolean needed = !entry.delivered && !entry.room.getServers().isJoined(entry.getServerName());
+            return needed ? new Invite(entry.room.getId(), entry.eventId, buildStrippedState(entry)) : null;
+        }
+        boolean withdrawn =
+                current == null || current.membership() == Membership.LEAVE || current.membership() == Membership.BAN;
+        if (!entry.delivered || !withdrawn) {
+            removeEntry(entry);
+            return null;
+        }
+        EventBody withdrawal =
+                new EventBody("", EventTypes.MEMBER, entry.userId, "{\"membership\":\"leave\"}".getBytes(UTF_8));
+        entry.withdrawing = true;
+        return new Invite(entry.room.getId(), entry.eventId, List.of(withdrawal));
+    }
+
+    private @Nullable Message selectRemovalMessage(Entry entry, @Nullable StateEvent current) {
+        boolean standingBan =
+                current != null && current.position() == entry.position && current.membership() == Membership.BAN;
+        RoomServers servers = entry.room.getServers();
+        if (servers.isJoined(entry.getServerName())
+                ? standingBan
+                : servers.findRemovalPosition(entry.getServerName()) == entry.position) {
+            return new Offer(entry.room.getId(), entry.eventId);
+        }
+        removeEntry(entry);
+        return null;
+    }
+
+    private static List<EventBody> buildStrippedState(Entry entry) {
+        RoomState state = entry.room.getCurrentState();
+        EventBody invite = entry.room.getEvent(entry.position).getBody();
+        List<EventBody> stripped = Stream.concat(
+                        STRIPPED_TYPES.stream().map(type -> state.get(type, "")),
+                        Stream.ofNullable(state.get(EventTypes.MEMBER, invite.sender())))
+                .filter(Objects::nonNull)
+                .map(event -> entry.room.getEvent(event.position()).getBody())
+                .filter(body -> body.content().length <= Invite.MAX_CONTENT_BYTES)
+                .collect(Collectors.toCollection(ArrayList::new));
+        stripped.add(
+                invite.content().length <= Invite.MAX_CONTENT_BYTES
+                        ? invite
+                        : new EventBody(
+                                invite.sender(),
+                                invite.type(),
+                                entry.userId,
+                                "{\"membership\":\"invite\"}".getBytes(UTF_8)));
+        return stripped;
+    }
+}

@@ -1,0 +1,97 @@
+package org.dunmore.weft.federation.gateway;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Query;
+import org.dunmore.weft.federation.wire.Message.Response;
+
+/** Requests to peers that await a {@link Response}. */
+public final class Requests {
+    private static final int MAX_PENDING_COUNT = 1024;
+    private static final long QUERY_TIMEOUT_MILLIS = 10_000;
+    private static final long CONNECT_POLL_MILLIS = 50;
+
+    private record Pending(Peer peer, CompletableFuture<byte[]> future) {}
+
+    private final Scheduler scheduler;
+    private final PeerManager peers;
+    private final Int2ObjectMap<Pending> pendingById = new Int2ObjectOpenHashMap<>();
+    private BiFunction<String, byte[], byte[]> queryHandler = (_, _) -> new byte[0];
+    private int lastRequestId;
+
+    public Requests(Scheduler scheduler, PeerManager peers) {
+        this.scheduler = scheduler;
+        this.peers = peers;
+    }
+
+    public void setQueryHandler(BiFunction<String, byte[], byte[]> handler) {
+        queryHandler = handler;
+    }
+
+    public CompletableFuture<byte[]> sendQuery(String serverName, byte[] payload) {
+        Peer peer = peers.getDirectory().findPeer(serverName);
+        if (peer == null || payload.length > Query.MAX_BYTES) {
+            return CompletableFuture.failedFuture(new RemoteFailureException(
+                    RemoteFailureException.Reason.NOT_FOUND,
+                    peer == null
+                            ? "no server named " + serverName + " is known"
+                            : "query exceeds " + Query.MAX_BYTES + " bytes"));
+        }
+        return sendRequest(peer, QUERY_TIMEOUT_MILLIS, requestId -> new Query(requestId, payload));
+    }
+
+    public long handleQuery(Connection connection, Query query) {
+        byte[] payload = queryHandler.apply(connection.getPeer().getName(), query.payload());
+        connection.send(new Response(query.requestId(), payload.length <= Response.MAX_BYTES ? payload : new byte[0]));
+        return 500L + payload.length / 10;
+    }
+
+    public void handleResponse(Connection connection, Response response) {
+        Pending pending = pendingById.get(response.requestId());
+        if (pending != null && pending.peer.equals(connection.getPeer())) {
+            pendingById.remove(response.requestId());
+            pending.future.complete(response.payload());
+        }
+    }
+
+    CompletableFuture<byte[]> sendRequest(Peer peer, long timeoutMillis, IntFunction<Message> messageFactory) {
+        if (pendingById.size() >= MAX_PENDING_COUNT) {
+            return CompletableFuture.failedFuture(new RemoteFailureException(
+                    RemoteFailureException.Reason.UNREACHABLE,
+                    MAX_PENDING_COUNT + " requests to other servers are pending"));
+        }
+        lastRequestId = lastRequestId % Integer.MAX_VALUE + 1;
+        int requestId = lastRequestId;
+        Pending pending = new Pending(peer, new CompletableFuture<>());
+        pendingById.put(requestId, pending);
+        scheduler.schedule(scheduler.getNow() + timeoutMillis, () -> {
+            if (pendingById.remove(requestId) != null) {
+                pending.future.completeExceptionally(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE,
+                        peer.getName() + " did not respond in " + timeoutMillis + " ms"));
+            }
+        });
+        sendWhenConnected(pending, messageFactory.apply(requestId));
+        return pending.future;
+    }
+
+    private void sendWhenConnected(Pending pending, Message message) {
+        Connection connection = pending.peer.getConnection();
+        if (connection != null) {
+            connection.send(message);
+        } else if (!pending.future.isDone()) {
+            peers.getDialer().demand(pending.peer, Dialer.Demand.CONNECT);
+            scheduler.schedule(scheduler.getNow() + CONNECT_POLL_MILLIS, () -> sendWhenConnected(pending, message));
+        }
+    }
+}

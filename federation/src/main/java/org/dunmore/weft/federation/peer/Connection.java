@@ -1,0 +1,344 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.Ping;
+import org.dunmore.weft.federation.wire.Message.Pong;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated connection: its liveness, its queued work in each direction, and back-pressure. */
+public final class Connection {
+    /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+    /** The peer's requests wait while this much is unsent; the connection closes at eight times as much. */
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+
+    /** What the heap spends on a queued message beyond its frame. */
+    private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 128;
+
+    private static final int MIN_WRITE_WINDOW_BYTES = PackChunk.MAX_BYTES;
+    private static final int MAX_WRITE_WINDOW_BYTES = 256 * 1024;
+    private static final long ACKNOWLEDGE_DELAY_MILLIS = 700;
+    private static final long RESPONSE_TIMEOUT_MILLIS = 2500;
+    private static final long WRITE_TIMEOUT_MILLIS = 60_000;
+    private static final long STALL_MILLIS = 400;
+
+    /** A queue of work for one room in one direction. Rooms on a connection take turns, a slice each. */
+    public interface Lane extends FairQueue.Worker {}
+
+    private record QueuedMessage(Message message, int bytes) {}
+
+    final long id;
+    final ServerCertificate certificate;
+    final boolean outbound;
+    final long openedMillis;
+    final FairQueue.Worker inboundWorker = new InboundWorker();
+    final FairQueue.Worker outboundWorker = new OutboundWorker();
+    long lastHeardMillis;
+    long lastUsedMillis;
+    long sentDirectoryDigest;
+
+    private final Peer peer;
+    private final PeerManager manager;
+    private final Scheduler scheduler;
+    private final Alarm livenessAlarm;
+    private final Alarm throttleAlarm;
+    private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
+    private final LinkedHashSet<Lane> inboundLanes = new LinkedHashSet<>();
+    private final LinkedHashSet<Lane> outboundLanes = new LinkedHashSet<>();
+    private @Nullable Lane chunkingLane;
+    private boolean open = true;
+    private boolean reading = true;
+    private int queuedBytes;
+    private int unsentBytes;
+    private long lastWrittenMillis;
+    private long responseDeadline = Scheduler.NEVER;
+    private long acknowledgeDeadline = Scheduler.NEVER;
+    private double recentWrittenBytes;
+
+    Connection(
+            long id,
+            Peer peer,
+            ServerCertificate certificate,
+            boolean outbound,
+            PeerManager manager,
+            Scheduler scheduler) {
+        this.id = id;
+        this.peer = peer;
+        this.certificate = certificate;
+        this.outbound = outbound;
+        this.manager = manager;
+        this.scheduler = scheduler;
+        openedMillis = scheduler.getNow();
+        lastHeardMillis = openedMillis;
+        lastUsedMillis = openedMillis;
+        livenessAlarm = new Alarm(scheduler, this::checkLiveness);
+        throttleAlarm = new Alarm(scheduler, this::activateWorkers);
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    public Peer getPeer() {
+        return peer;
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    public long getOpenedMillis() {
+        return openedMillis;
+    }
+
+    /** Keeps the connection from being closed as idle. */
+    public void markUsed() {
+        lastUsedMillis = scheduler.getNow();
+    }
+
+    public void send(Message message) {
+        sendFrame(MessageCodec.encode(message), !(message instanceof Pong));
+    }
+
+    private void sendFrame(byte[] frame, boolean expectsResponse) {
+        if (!open) {
+            return;
+        }
+        long now = scheduler.getNow();
+        if (unsentBytes == 0) {
+            recordWritten(now, 0);
+        }
+        unsentBytes += frame.length;
+        scheduler.emit(new Effect.Send(id, frame));
+        acknowledgeDeadline = Scheduler.NEVER;
+        if (expectsResponse && responseDeadline == Scheduler.NEVER) {
+            responseDeadline = now + getResponseTimeout();
+            livenessAlarm.wakeAt(responseDeadline);
+        }
+        if (unsentBytes > 8 * MAX_UNSENT_BYTES) {
+            livenessAlarm.wakeNow();
+        }
+    }
+
+    /** Sends a ping if the peer has been silent for {@code silenceMillis} and owes no response. */
+    public void checkAlive(long silenceMillis) {
+        if (responseDeadline == Scheduler.NEVER && scheduler.getNow() - lastHeardMillis >= silenceMillis) {
+            send(new Ping());
+        }
+    }
+
+    /** Returns the bytes that the socket took in about the last second. */
+    public int getWriteRate() {
+        return (int) recentWrittenBytes;
+    }
+
+    public void scheduleInbound(Lane lane) {
+        inboundLanes.add(lane);
+        manager.activateInbound(this);
+    }
+
+    public void scheduleOutbound(Lane lane) {
+        outboundLanes.add(lane);
+        manager.activateOutbound(this);
+    }
+
+    /** Claims the right to send a pack of several chunks, which bounds the receiver's reassembly to one pack. */
+    public boolean tryStartChunking(Lane lane) {
+        if (chunkingLane == null) {
+            chunkingLane = lane;
+        }
+        return lane.equals(chunkingLane);
+    }
+
+    public boolean isChunking() {
+        return chunkingLane != null;
+    }
+
+    public void finishChunking(Lane lane) {
+        if (lane.equals(chunkingLane)) {
+            chunkingLane = null;
+            // The lane goes last, so that a room with a small gap sends its pack before the next of a large gap.
+            if (outboundLanes.remove(lane)) {
+                outboundLanes.add(lane);
+            }
+            manager.activateOutbound(this);
+        }
+    }
+
+    /** Accounts for received bytes that wait for the CPU ({@code bytes} > 0) or were consumed ({@code bytes} < 0). */
+    public void addQueuedBytes(int bytes) {
+        queuedBytes += bytes + Integer.signum(bytes) * QUEUED_MESSAGE_OVERHEAD_BYTES;
+        boolean shouldRead = queuedBytes < (reading ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2);
+        if (open && shouldRead != reading) {
+            reading = shouldRead;
+            scheduler.emit(new Effect.SetReading(id, reading));
+            responseDeadline = Scheduler.NEVER;
+            livenessAlarm.wakeNow();
+        }
+    }
+
+    /** Charges work that brought no new events. A peer over its budget waits, in all rooms. */
+    public void chargeOverhead(long cost, String cause) {
+        peer.overheadBudget.spend(scheduler.getNow(), (double) cost);
+        if (peer.overheadBudget.getAvailableMillis(scheduler.getNow()) > scheduler.getNow()) {
+            peer.evidence = "exceeded its budget for " + cause;
+        }
+    }
+
+    /** Charges work that this peer's events caused outside its own slices. */
+    public void chargeInbound(long cost) {
+        FairQueue.charge(peer.inboundAccount, cost);
+    }
+
+    /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
+    public void reject(String cause) {
+        peer.protocolFaults.recordFailure(scheduler.getNow());
+        peer.evidence = cause;
+        manager.closeConnection(this, true, cause);
+    }
+
+    void recordReceived(Message message) {
+        lastHeardMillis = scheduler.getNow();
+        responseDeadline = Scheduler.NEVER;
+        if (message instanceof Ping && unsentBytes < MAX_UNSENT_BYTES) {
+            send(new Pong());
+        } else if (!(message instanceof Pong) && acknowledgeDeadline == Scheduler.NEVER) {
+            acknowledgeDeadline = lastHeardMillis + ACKNOWLEDGE_DELAY_MILLIS;
+            livenessAlarm.wakeAt(acknowledgeDeadline);
+        }
+    }
+
+    void enqueueMessage(Message message, int frameBytes) {
+        messages.add(new QueuedMessage(message, frameBytes));
+        addQueuedBytes(frameBytes);
+        manager.activateInbound(this);
+    }
+
+    void handleWritten(int frameBytes) {
+        unsentBytes -= frameBytes;
+        recordWritten(scheduler.getNow(), frameBytes);
+        activateWorkers();
+    }
+
+    void markClosed() {
+        open = false;
+        messages.clear();
+        inboundLanes.clear();
+        outboundLanes.clear();
+    }
+
+    void activateWorkers() {
+        manager.activateInbound(this);
+        manager.activateOutbound(this);
+    }
+
+    private void recordWritten(long now, int bytes) {
+        recentWrittenBytes = recentWrittenBytes * Math.max(0, 1 - (now - lastWrittenMillis) / 1000.0) + bytes;
+        lastWrittenMillis = now;
+    }
+
+    private long getResponseTimeout() {
+        return RESPONSE_TIMEOUT_MILLIS + 4L * peer.getRoundTripMillis();
+    }
+
+    private void checkLiveness() {
+        if (!open) {
+            return;
+        }
+        long now = scheduler.getNow();
+        if (now - responseDeadline > STALL_MILLIS) {
+            // This process was stalled itself, and the response may be waiting in the socket.
+            responseDeadline = now + 2 * STALL_MILLIS;
+        }
+        if (reading && now >= responseDeadline) {
+            manager.closeConnection(this, true, "no response in " + getResponseTimeout() + " ms");
+            return;
+        }
+        if (unsentBytes > 8 * MAX_UNSENT_BYTES || (unsentBytes > 0 && now - lastWrittenMillis > WRITE_TIMEOUT_MILLIS)) {
+            manager.closeConnection(this, true, "peer does not read");
+            return;
+        }
+        if (now >= acknowledgeDeadline) {
+            send(new Pong());
+        }
+        if (!reading && acknowledgeDeadline == Scheduler.NEVER) {
+            // The peer's unread frames expect responses too.
+            acknowledgeDeadline = now + ACKNOWLEDGE_DELAY_MILLIS;
+        }
+        livenessAlarm.wakeAt(reading ? Math.min(responseDeadline, acknowledgeDeadline) : acknowledgeDeadline);
+    }
+
+    /** Returns whether the peer is over its overhead budget, and if so resumes its work when that ends. */
+    public boolean isThrottled() {
+        long now = scheduler.getNow();
+        long availableMillis = peer.overheadBudget.getAvailableMillis(now);
+        if (availableMillis > now) {
+            throttleAlarm.wakeAt(availableMillis);
+        }
+        return availableMillis > now;
+    }
+
+    /** Runs a slice of the first lane and moves it to the end. A lane without work leaves until it is scheduled again. */
+    private static long runNextLane(SequencedSet<Lane> lanes) {
+        Lane lane = lanes.removeFirst();
+        long cost = lane.hasWork() ? lane.runSlice() : 0;
+        if (lane.hasWork()) {
+            lanes.add(lane);
+        }
+        return cost;
+    }
+
+    private final class InboundWorker implements FairQueue.Worker {
+        private boolean laneNext;
+
+        @Override
+        public boolean hasWork() {
+            return open && (hasMessage() || hasLane()) && !isThrottled();
+        }
+
+        @Override
+        public long runSlice() {
+            // Packs alternate with other messages, so that neither kind can starve the other.
+            laneNext = !laneNext;
+            if (hasLane() && (laneNext || !hasMessage())) {
+                return runNextLane(inboundLanes);
+            }
+            QueuedMessage queued = messages.remove();
+            addQueuedBytes(-queued.bytes);
+            return manager.handleMessage(Connection.this, queued.message);
+        }
+
+        private boolean hasMessage() {
+            return !messages.isEmpty() && unsentBytes < MAX_UNSENT_BYTES;
+        }
+
+        private boolean hasLane() {
+            return !inboundLanes.isEmpty() && manager.isStorageAvailable();
+        }
+    }
+
+    private final class OutboundWorker implements FairQueue.Worker {
+        @Override
+        public boolean hasWork() {
+            // An eighth of a second of data keeps the link full, and bounds the wait of live events behind a gap.
+            int window = Math.clamp(getWriteRate() / 8, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES);
+            return open && !outboundLanes.isEmpty() && unsentBytes < window && !isThrottled();
+        }
+
+        @Override
+        public long runSlice() {
+            return runNextLane(outboundLanes);
+        }
+    }
+}

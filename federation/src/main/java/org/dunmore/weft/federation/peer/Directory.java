@@ -1,0 +1,265 @@
+package org.dunmore.weft.federation.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Revocation;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.NodeSettings;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.DirectorySummary;
+import org.jspecify.annotations.Nullable;
+
+/** The descriptors and revocations of the whole federation, reconciled by gossip. */
+public final class Directory {
+    private static final int DESCRIPTOR_RECORD = 1;
+    private static final int REVOCATION_RECORD = 2;
+    private static final int RECORD_COST = 300;
+
+    /** A server that changes its descriptor faster than this has the change passed on by digests alone. */
+    private static final long MIN_FORWARD_INTERVAL_MILLIS = 30_000;
+
+    /** Receives changes. */
+    interface Listener {
+        void onDescriptorChanged(Peer peer);
+
+        void onKeyRevoked(ServerKey key);
+
+        void forwardRecord(byte[] record);
+    }
+
+    private record Entry(long hash, long updatedMillis) {}
+
+    private final NodeContext context;
+    private final Listener listener;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final Map<String, Entry> descriptorEntries = new HashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<byte[]> records = new Long2ObjectLinkedOpenHashMap<>();
+    private final Set<ServerKey> revokedKeys = new HashSet<>();
+    private long digest;
+    private int version;
+
+    Directory(NodeContext context, Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        context.store().scanPrefix(Table.DESCRIPTORS.createKey(), (_, value) -> {
+            ByteReader reader = new ByteReader(value);
+            ServerCertificate certificate = ServerCertificate.readTrusted(reader);
+            byte[] record = reader.readBytes(reader.getRemaining());
+            indexDescriptor(Descriptor.readTrusted(new ByteReader(record, 1, record.length), certificate), record);
+            return true;
+        });
+        context.store().scanPrefix(Table.REVOCATIONS.createKey(), (_, record) -> {
+            indexRecord(record);
+            revokedKeys.add(
+                    Revocation.read(new ByteReader(record, 1, record.length)).key());
+            return true;
+        });
+    }
+
+    /** Returns the peer named {@code name}, which may be this server or have no descriptor. */
+    public Peer getPeer(String name) {
+        return peers.computeIfAbsent(
+                name, _ -> new Peer(name, context.settings().site()));
+    }
+
+    public @Nullable Peer findPeer(String name) {
+        return peers.get(name);
+    }
+
+    public Collection<Peer> getPeers() {
+        return Collections.unmodifiableCollection(peers.values());
+    }
+
+    /** Returns a number that changes with every descriptor. */
+    public int getVersion() {
+        return version;
+    }
+
+    /** Throws {@link MalformedDataException} unless the root key signed {@code revocation}. */
+    public void addRevocation(Revocation revocation) {
+        ByteWriter record = new ByteWriter().writeByte(REVOCATION_RECORD);
+        revocation.write(record);
+        addRecord(record.toByteArray());
+    }
+
+    /** Returns whether {@code certificate} is neither revoked nor replaced by a later generation. */
+    boolean isCurrent(ServerCertificate certificate) {
+        Descriptor descriptor = getPeer(certificate.name()).descriptor;
+        return !revokedKeys.contains(certificate.key())
+                && (descriptor == null || descriptor.certificate().generation() <= certificate.generation());
+    }
+
+    long getDigest() {
+        return digest;
+    }
+
+    /** Signs a new descriptor unless the known one matches this server's settings, as it may not after a restore. */
+    void publishOwnDescriptor() {
+        ServerCertificate certificate = context.identity().certificate();
+        NodeSettings settings = context.settings();
+        Descriptor known = getPeer(certificate.name()).descriptor;
+        if (known != null
+                && (known.certificate().generation() > certificate.generation()
+                        || (known.certificate().key().equals(certificate.key())
+                                && known.addresses().equals(settings.addresses())
+                                && known.site().equals(settings.site())
+                                && known.metered() == settings.metered()))) {
+            return;
+        }
+        long nextVersion = known == null || known.certificate().generation() < certificate.generation()
+                ? context.scheduler().getWallMillis()
+                : Math.min(known.version(), Long.MAX_VALUE - 1) + 1;
+        Descriptor descriptor =
+                new Descriptor(certificate, nextVersion, settings.addresses(), settings.site(), settings.metered());
+        ByteWriter record = new ByteWriter().writeByte(DESCRIPTOR_RECORD);
+        descriptor.writeSigned(record, context.identity().signingKey());
+        storeDescriptor(descriptor, record.toByteArray());
+    }
+
+    /** Answers a digest that differs from this server's, and returns the cost. */
+    long handleDigest(Connection connection, DirectoryDigest message) {
+        if (message.digest() == digest) {
+            return 0;
+        }
+        connection.send(new DirectorySummary(records.keySet()
+                .longStream()
+                .limit(DirectorySummary.MAX_HASHES)
+                .boxed()
+                .toList()));
+        return records.size();
+    }
+
+    long handleSummary(Connection connection, DirectorySummary message) {
+        Set<Long> heldHashes = new HashSet<>(message.hashes());
+        List<byte[]> missing = new ArrayList<>();
+        records.forEach((hash, record) -> {
+            if (!heldHashes.contains(hash)) {
+                missing.add(record);
+            }
+        });
+        sendRecords(connection, missing);
+        return message.hashes().size() + 20L * missing.size();
+    }
+
+    long handleRecords(DirectoryRecords message) {
+        return message.records().stream()
+                .mapToLong(record -> addRecord(record) ? RECORD_COST : 2)
+                .sum();
+    }
+
+    static void sendRecords(Connection connection, List<byte[]> records) {
+        for (int start = 0; start < records.size(); start += DirectoryRecords.MAX_RECORDS) {
+            connection.send(new DirectoryRecords(
+                    records.subList(start, Math.min(records.size(), start + DirectoryRecords.MAX_RECORDS))));
+        }
+    }
+
+    /** Returns whether the record was unknown and had to be verified. */
+    private boolean addRecord(byte[] record) {
+        if (records.containsKey(hashRecord(record))) {
+            return false;
+        }
+        ByteReader reader = new ByteReader(record);
+        switch (reader.readByte()) {
+            case DESCRIPTOR_RECORD -> addDescriptor(reader, record);
+            case REVOCATION_RECORD -> addRevocation(reader, record);
+            default -> throw new MalformedDataException("unknown directory record type " + record[0]);
+        }
+        return true;
+    }
+
+    private void addDescriptor(ByteReader reader, byte[] record) {
+        Descriptor descriptor = Descriptor.readVerified(reader, context.trustRoot());
+        reader.requireEnd();
+        String name = descriptor.certificate().name();
+        Descriptor known = getPeer(name).descriptor;
+        // The hash breaks a tie, so that servers agree even if a peer signs two descriptors with one version.
+        if (known == null
+                || descriptor.supersedes(known)
+                || (!known.supersedes(descriptor)
+                        && hashRecord(record) > requireNonNull(descriptorEntries.get(name)).hash)) {
+            storeDescriptor(descriptor, record);
+            if (name.equals(context.getServerName())) {
+                publishOwnDescriptor();
+            }
+        }
+    }
+
+    private void addRevocation(ByteReader reader, byte[] record) {
+        Revocation revocation = Revocation.read(reader);
+        reader.requireEnd();
+        if (!context.trustRoot().isValid(revocation)) {
+            throw new MalformedDataException("revocation is not signed by the federation's root key");
+        }
+        if (revokedKeys.add(revocation.key())) {
+            context.store()
+                    .put(
+                            Table.REVOCATIONS
+                                    .startKey()
+                                    .writeBytes(revocation.key().toBytes())
+                                    .toByteArray(),
+                            record);
+            indexRecord(record);
+            listener.onKeyRevoked(revocation.key());
+            listener.forwardRecord(record);
+        }
+    }
+
+    private void storeDescriptor(Descriptor descriptor, byte[] record) {
+        String name = descriptor.certificate().name();
+        ByteWriter value = new ByteWriter();
+        descriptor.certificate().writeTrusted(value);
+        context.store()
+                .put(
+                        Table.DESCRIPTORS.startKey().writeString(name).toByteArray(),
+                        value.writeBytes(record).toByteArray());
+        Entry replaced = indexDescriptor(descriptor, record);
+        if (replaced == null || context.scheduler().getNow() - replaced.updatedMillis >= MIN_FORWARD_INTERVAL_MILLIS) {
+            listener.forwardRecord(record);
+        }
+        listener.onDescriptorChanged(getPeer(name));
+    }
+
+    private @Nullable Entry indexDescriptor(Descriptor descriptor, byte[] record) {
+        String name = descriptor.certificate().name();
+        Entry replaced = descriptorEntries.put(
+                name, new Entry(indexRecord(record), context.scheduler().getNow()));
+        if (replaced != null) {
+            records.remove(replaced.hash);
+            digest ^= replaced.hash;
+        }
+        getPeer(name).descriptor = descriptor;
+        version++;
+        return replaced;
+    }
+
+    private long indexRecord(byte[] record) {
+        long hash = hashRecord(record);
+        records.put(hash, record);
+        digest ^= hash;
+        return hash;
+    }
+
+    private static long hashRecord(byte[] record) {
+        return new ByteReader(Sha256.hash(record)).readLong();
+    }
+}

@@ -1,0 +1,169 @@
+package org.dunmore.weft.federation.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Descriptor;
+import org.jspecify.annotations.Nullable;
+
+/** What this server knows of another, across connections. */
+public final class Peer {
+    /** A peer with a shorter round trip shares this server's local network. */
+    private static final int NEAR_ROUND_TRIP_MILLIS = 20;
+
+    final FairQueue.Account inboundAccount = new FairQueue.Account();
+    final FairQueue.Account outboundAccount = new FairQueue.Account();
+
+    /** Work that brought no new events may take a twentieth of a core, after a burst of two seconds. */
+    final TokenBucket overheadBudget = new TokenBucket(50_000, 2_000_000);
+
+    final Backoff protocolFaults = new Backoff(1000, 300_000);
+    String evidence = "";
+
+    @Nullable
+    Descriptor descriptor;
+
+    @Nullable
+    Connection connection;
+
+    /** The latest and the least measured round trip; -1 before the first measurement. */
+    int roundTripMillis = -1;
+
+    int minRoundTripMillis = -1;
+    int failureCount;
+
+    /** Whether TCP connected but TLS did not, as with a paused process. Then only TLS shows that it is back. */
+    boolean handshakeFailed;
+
+    long failedSinceWallMillis;
+    long lastReachedMillis = Scheduler.DISTANT_PAST;
+    long reachableSinceMillis = Scheduler.DISTANT_PAST;
+
+    private final String name;
+    private final long nameHash;
+    private final String ownSite;
+
+    Peer(String name, String ownSite) {
+        this.name = name;
+        this.ownSite = ownSite;
+        nameHash = new ByteReader(Sha256.hash(name.getBytes(UTF_8))).readLong();
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the first 8 bytes of the SHA-256 of the name. */
+    public long getNameHash() {
+        return nameHash;
+    }
+
+    public @Nullable Descriptor getDescriptor() {
+        return descriptor;
+    }
+
+    public @Nullable Connection getConnection() {
+        return connection;
+    }
+
+    public boolean isConnected() {
+        return connection != null;
+    }
+
+    public boolean isMetered() {
+        return descriptor != null && descriptor.metered();
+    }
+
+    public List<String> getAddresses() {
+        return descriptor == null ? List.of() : descriptor.addresses();
+    }
+
+    /** Returns whether there is no connection, and the last attempt failed or there is no address to try. */
+    public boolean isUnreachable() {
+        return connection == null && (failureCount > 0 || getAddresses().isEmpty());
+    }
+
+    /** Returns when a dial last reached the peer. */
+    public long getLastReachedMillis() {
+        return lastReachedMillis;
+    }
+
+    /** Returns when the peer was first reached after its last failure. */
+    public long getReachableSinceMillis() {
+        return reachableSinceMillis;
+    }
+
+    /** Returns the latest measured round trip, or 0. */
+    public int getRoundTripMillis() {
+        return Math.max(0, roundTripMillis);
+    }
+
+    /** Returns 0 for a near peer, one more for each fourfold round trip, and -1 if the distance is unknown. */
+    public int getDistanceClass() {
+        String site = descriptor == null ? "" : descriptor.site();
+        boolean labeled = !site.isEmpty() && !ownSite.isEmpty();
+        if (labeled && site.equals(ownSite)) {
+            return 0;
+        }
+        if (minRoundTripMillis < 0) {
+            return labeled ? 1 : -1;
+        }
+        int distanceClass = labeled ? 1 : 0;
+        for (int limit = NEAR_ROUND_TRIP_MILLIS; limit <= Math.min(minRoundTripMillis, 10_000); limit *= 4) {
+            distanceClass++;
+        }
+        return distanceClass;
+    }
+
+    /** Returns whether traffic with this peer may cross a scarce link. */
+    public boolean isFar() {
+        return getDistanceClass() > 0;
+    }
+
+    public PeerStatus getStatus(long now) {
+        boolean throttled = protocolFaults.getEndMillis() > now || overheadBudget.getAvailableMillis(now) > now;
+        return new PeerStatus(
+                name,
+                descriptor,
+                isConnected(),
+                roundTripMillis,
+                failureCount > 0 ? failedSinceWallMillis : -1,
+                throttled ? evidence : "");
+    }
+
+    void recordRoundTrip(int millis) {
+        roundTripMillis = millis;
+        minRoundTripMillis = minRoundTripMillis < 0 ? millis : Math.min(minRoundTripMillis, millis);
+    }
+
+    void recordReached(long now) {
+        if (failureCount > 0 || reachableSinceMillis == Scheduler.DISTANT_PAST) {
+            reachableSinceMillis = now;
+        }
+        lastReachedMillis = now;
+        failureCount = 0;
+        handshakeFailed = false;
+    }
+
+    void recordFailure(long wallMillis) {
+        if (failureCount++ == 0) {
+            failedSinceWallMillis = wallMillis;
+        }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Peer peer && name.equals(peer.name);
+    }
+
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+}

@@ -1,0 +1,364 @@
+package org.dunmore.weft.federation.peer;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.DirectorySummary;
+import org.dunmore.weft.federation.wire.Message.Ping;
+import org.dunmore.weft.federation.wire.Message.Pong;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connections of one node: at most one for each peer, kept alive, and served fairly. */
+public final class PeerManager {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerManager.class);
+
+    /** The cost of a message that needs no look-up. */
+    private static final int MESSAGE_COST = 10;
+
+    private static final int CONNECTION_COST = 20_000;
+    private static final long SLICE_BUDGET = 2000;
+    private static final long FORWARD_DELAY_MILLIS = 200;
+
+    // A heartbeat is about 200 bytes. One a second from each side is 3.2 kbit/s; if metered, 55 bit/s.
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+    private static final long METERED_HEARTBEAT_INTERVAL_MILLIS = 30_000;
+    private static final long METERED_SILENCE_MILLIS = 300_000;
+
+    private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+    private static final int MIN_CONNECTION_COUNT = 2;
+    private static final long SUSPICION_INTERVAL_MILLIS = 10_000;
+
+    /** Receives what concerns rooms and requests. */
+    public interface Listener {
+        void onConnected(Connection connection);
+
+        void onDisconnected(Connection connection);
+
+        /** Reports a change in a peer's reachability, distance or descriptor. */
+        void onPeerChanged(Peer peer);
+
+        /** Takes a message of a stream as soon as it is read, and returns whether it was one. */
+        boolean onStreamMessage(Connection connection, Message message);
+
+        /** Handles any other message in the peer's turn, and returns the cost. */
+        long onMessage(Connection connection, Message message);
+    }
+
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final Listener listener;
+    private final Directory directory;
+    private final Dialer dialer;
+    private final SeedDialer seedDialer;
+    private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
+    private final FairQueue inboundQueue = new FairQueue();
+    private final FairQueue outboundQueue = new FairQueue();
+    private final List<byte[]> recordsToForward = new ArrayList<>();
+    private final Alarm forwardAlarm;
+    private final Alarm heartbeatAlarm;
+    private long lastConnectionId;
+    private long nextSuspicionMillis;
+    private boolean storageAvailable = true;
+
+    public PeerManager(NodeContext context, Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        scheduler = context.scheduler();
+        directory = new Directory(context, new DirectoryListener());
+        dialer = new Dialer(context, this);
+        seedDialer = new SeedDialer(context, this);
+        forwardAlarm = new Alarm(scheduler, this::forwardRecords);
+        heartbeatAlarm = new Alarm(scheduler, this::sendHeartbeat);
+        heartbeatAlarm.wakeAfter(HEARTBEAT_INTERVAL_MILLIS);
+    }
+
+    /** Publishes this server's descriptor. Call it once the listener can take calls. */
+    public void start() {
+        directory.publishOwnDescriptor();
+    }
+
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    public Dialer getDialer() {
+        return dialer;
+    }
+
+    public List<Connection> getConnections() {
+        return List.copyOf(connections.values());
+    }
+
+    public void handleDialed(long connectionId, int roundTripMillis) {
+        dialer.handleDialed(connectionId, roundTripMillis);
+        seedDialer.handleDialed(connectionId, roundTripMillis);
+    }
+
+    public void handleSecured(long connectionId, ServerCertificate certificate) {
+        Peer expectedPeer = dialer.handleSecured(connectionId);
+        int seedRoundTrip = seedDialer.handleSecured(connectionId);
+        if (expectedPeer == null && seedRoundTrip < 0) {
+            return;
+        }
+        if (seedRoundTrip >= 0) {
+            directory.getPeer(certificate.name()).recordRoundTrip(seedRoundTrip);
+        }
+        addConnection(connectionId, certificate, true);
+        if (expectedPeer != null && !expectedPeer.isConnected()) {
+            expectedPeer.handshakeFailed = true;
+            expectedPeer.recordFailure(scheduler.getWallMillis());
+            notifyReachabilityChanged(expectedPeer);
+        }
+    }
+
+    public long handleAccepted(ServerCertificate certificate, int roundTripMillis) {
+        long connectionId = allocateConnectionId();
+        directory.getPeer(certificate.name()).recordRoundTrip(roundTripMillis);
+        addConnection(connectionId, certificate, false);
+        return connectionId;
+    }
+
+    public void handleFrame(long connectionId, byte[] frame) {
+        Connection connection = connections.get(connectionId);
+        if (connection == null) {
+            return;
+        }
+        try {
+            Message message = MessageCodec.decode(frame);
+            connection.recordReceived(message);
+            if (!listener.onStreamMessage(connection, message)) {
+                connection.enqueueMessage(message, frame.length);
+            }
+        } catch (MalformedDataException e) {
+            connection.reject("sent a malformed frame: " + e.getMessage());
+        }
+    }
+
+    public void handleWritten(long connectionId, int frameBytes) {
+        Connection connection = connections.get(connectionId);
+        if (connection != null) {
+            connection.handleWritten(frameBytes);
+        }
+    }
+
+    public void handleClosed(long connectionId) {
+        dialer.handleClosed(connectionId);
+        seedDialer.handleClosed(connectionId);
+        Connection connection = connections.get(connectionId);
+        if (connection != null) {
+            // A connection that ends at once was refused; any other may have been closed as idle or replaced.
+            boolean refused = scheduler.getNow() - connection.openedMillis
+                    < 500 + 2L * connection.getPeer().getRoundTripMillis();
+            removeConnection(connection, refused, "closed by the peer");
+        }
+    }
+
+    public void setStorageAvailable(boolean available) {
+        storageAvailable = available;
+        connections.values().forEach(Connection::activateWorkers);
+    }
+
+    public void runInboundWork() {
+        inboundQueue.runSlices(SLICE_BUDGET);
+    }
+
+    public void runOutboundWork() {
+        outboundQueue.runSlices(4 * SLICE_BUDGET);
+    }
+
+    public boolean hasWork() {
+        return !inboundQueue.isEmpty() || !outboundQueue.isEmpty();
+    }
+
+    public boolean isStorageAvailable() {
+        return storageAvailable;
+    }
+
+    long allocateConnectionId() {
+        return ++lastConnectionId;
+    }
+
+    void activateInbound(Connection connection) {
+        if (connection.inboundWorker.hasWork()) {
+            Peer peer = connection.getPeer();
+            inboundQueue.activate(
+                    peer.inboundAccount, () -> peer.connection == null ? null : peer.connection.inboundWorker);
+        }
+    }
+
+    void activateOutbound(Connection connection) {
+        if (connection.outboundWorker.hasWork()) {
+            Peer peer = connection.getPeer();
+            outboundQueue.activate(
+                    peer.outboundAccount, () -> peer.connection == null ? null : peer.connection.outboundWorker);
+        }
+    }
+
+    long handleMessage(Connection connection, Message message) {
+        long cost = MESSAGE_COST;
+        try {
+            cost += switch (message) {
+                case Ping _, Pong _ -> 0;
+                case DirectoryDigest digest -> directory.handleDigest(connection, digest);
+                case DirectorySummary summary -> directory.handleSummary(connection, summary);
+                case DirectoryRecords records -> directory.handleRecords(records);
+                default -> listener.onMessage(connection, message);
+            };
+        } catch (MalformedDataException e) {
+            connection.reject("sent an invalid " + message.getClass().getSimpleName() + ": " + e.getMessage());
+        }
+        connection.chargeOverhead(cost, "requests");
+        return cost;
+    }
+
+    void notifyReachabilityChanged(Peer peer) {
+        listener.onPeerChanged(peer);
+    }
+
+    void requestDirectory(Peer peer) {
+        if (peer.descriptor == null) {
+            seedDialer.requestConnections();
+        }
+    }
+
+    boolean isConnectedToAddress(String address) {
+        return connections.values().stream()
+                .anyMatch(connection -> connection.getPeer().getAddresses().contains(address));
+    }
+
+    void closeConnection(Connection connection, boolean failed, String cause) {
+        if (connection.isOpen()) {
+            scheduler.emit(new Effect.Close(connection.id));
+            removeConnection(connection, failed, cause);
+        }
+    }
+
+    private void addConnection(long connectionId, ServerCertificate certificate, boolean outbound) {
+        long now = scheduler.getNow();
+        Peer peer = directory.getPeer(certificate.name());
+        Connection existing = peer.connection;
+        if (peer.getName().equals(context.getServerName())
+                || !directory.isCurrent(certificate)
+                || peer.protocolFaults.getEndMillis() > now
+                || (existing != null && winsSimultaneousOpen(existing, outbound))) {
+            scheduler.emit(new Effect.Close(connectionId));
+            return;
+        }
+        if (existing != null) {
+            closeConnection(existing, false, "replaced by a newer connection");
+        }
+        Connection connection = new Connection(connectionId, peer, certificate, outbound, this, scheduler);
+        connections.put(connectionId, connection);
+        peer.connection = connection;
+        LOGGER.debug("Connected to {}, round trip {} ms", peer.getName(), peer.roundTripMillis);
+        connection.chargeOverhead(CONNECTION_COST, "connections");
+        sendDirectoryDigest(connection);
+        listener.onConnected(connection);
+        dialer.recordReached(peer);
+    }
+
+    /** If both sides dial at once, both keep the connection that the lower name dialed. Otherwise the newer wins. */
+    private boolean winsSimultaneousOpen(Connection existing, boolean newOutbound) {
+        Peer peer = existing.getPeer();
+        return existing.outbound != newOutbound
+                && scheduler.getNow() - existing.openedMillis < 2000 + 4L * peer.getRoundTripMillis()
+                && existing.outbound == (context.getServerName().compareTo(peer.getName()) < 0);
+    }
+
+    private void removeConnection(Connection connection, boolean failed, String cause) {
+        Peer peer = connection.getPeer();
+        LOGGER.debug("Disconnected from {}: {}", peer.getName(), cause);
+        connections.remove(connection.id);
+        connection.markClosed();
+        peer.connection = null;
+        dialer.recordDisconnect(peer);
+        if (failed) {
+            peer.recordFailure(scheduler.getWallMillis());
+            if (scheduler.getNow() >= nextSuspicionMillis && !context.settings().metered()) {
+                // A split cuts many connections at once, and a silent one would otherwise look alive.
+                nextSuspicionMillis = scheduler.getNow() + SUSPICION_INTERVAL_MILLIS;
+                getConnections().stream()
+                        .filter(other -> !other.getPeer().isMetered())
+                        .forEach(other -> other.checkAlive(1000));
+            }
+        }
+        listener.onDisconnected(connection);
+        listener.onPeerChanged(peer);
+    }
+
+    private void sendHeartbeat() {
+        long now = scheduler.getNow();
+        boolean metered = context.settings().metered();
+        Connection quietest = null;
+        for (Connection connection : getConnections()) {
+            if (now - connection.lastUsedMillis > IDLE_TIMEOUT_MILLIS && connections.size() > MIN_CONNECTION_COUNT) {
+                closeConnection(connection, false, "idle");
+            } else if ((metered
+                            || !connection.getPeer().isMetered()
+                            || now - connection.lastHeardMillis > METERED_SILENCE_MILLIS)
+                    && (quietest == null || connection.lastHeardMillis < quietest.lastHeardMillis)) {
+                quietest = connection;
+            }
+        }
+        if (connections.isEmpty()) {
+            seedDialer.requestConnections();
+        }
+        for (Connection connection : connections.values()) {
+            if (connection.sentDirectoryDigest != directory.getDigest()
+                    && scheduler.drawRandom(metered ? 1 : 10) == 0) {
+                sendDirectoryDigest(connection);
+            }
+        }
+        if (quietest != null) {
+            quietest.checkAlive(HEARTBEAT_INTERVAL_MILLIS);
+        }
+        heartbeatAlarm.wakeAfter(metered ? METERED_HEARTBEAT_INTERVAL_MILLIS : HEARTBEAT_INTERVAL_MILLIS);
+    }
+
+    private void sendDirectoryDigest(Connection connection) {
+        connection.sentDirectoryDigest = directory.getDigest();
+        connection.send(new DirectoryDigest(directory.getDigest()));
+    }
+
+    private void forwardRecords() {
+        connections.values().forEach(connection -> Directory.sendRecords(connection, recordsToForward));
+        recordsToForward.clear();
+    }
+
+    private final class DirectoryListener implements Directory.Listener {
+        @Override
+        public void onDescriptorChanged(Peer peer) {
+            Connection connection = peer.connection;
+            if (connection != null && !directory.isCurrent(connection.certificate)) {
+                closeConnection(connection, true, "key replaced by a later generation");
+            }
+            listener.onPeerChanged(peer);
+        }
+
+        @Override
+        public void onKeyRevoked(ServerKey key) {
+            getConnections().stream()
+                    .filter(connection -> connection.certificate.key().equals(key))
+                    .forEach(connection -> closeConnection(connection, true, "key revoked"));
+        }
+
+        @Override
+        public void forwardRecord(byte[] record) {
+            recordsToForward.add(record);
+            forwardAlarm.wakeAfter(FORWARD_DELAY_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.Collection;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+
+/** Decides when announced events are overdue, and from which one peer to fetch them. */
+final class GapRepair {
+    private static final int SLOT_MILLIS = 250;
+    private static final int SLOT_COUNT = 64;
+
+    /** Smaller packs are live traffic, which says nothing about a gap. */
+    private static final int MIN_BULK_PACK_BYTES = 4096;
+
+    // A transfer at these rates, in bytes a second, holds off a fetch from a far peer, a near peer, and any peer for
+    // long.
+    private static final int FAR_PROGRESS_RATE = 3000;
+    private static final int NEAR_PROGRESS_RATE = 20_000;
+    private static final int FAST_PROGRESS_RATE = 200_000;
+
+    // The bytes may be useless, so they hold off another source for a limited time.
+    private static final long NEAR_MAX_DEFERRAL_MILLIS = 10_000;
+    private static final long MAX_DEFERRAL_MILLIS = 50_000;
+
+    private final RoomReplica replica;
+    private final long[] slotNumbers = new long[SLOT_COUNT];
+    private final int[] slotBytes = new int[SLOT_COUNT];
+    private long lastBulkMillis = Scheduler.DISTANT_PAST;
+
+    GapRepair(RoomReplica replica) {
+        this.replica = replica;
+    }
+
+    void recordChunk(PackChunk chunk, long now) {
+        if (chunk.packLength() >= MIN_BULK_PACK_BYTES
+                && (chunk.backlogCount() > 0 || chunk.packLength() > PackChunk.MAX_BYTES)) {
+            long number = now / SLOT_MILLIS;
+            int slot = (int) (number % SLOT_COUNT);
+            slotBytes[slot] = (slotNumbers[slot] == number ? slotBytes[slot] : 0) + chunk.bytes().length;
+            slotNumbers[slot] = number;
+            lastBulkMillis = now;
+        }
+    }
+
+    long getLastBulkMillis() {
+        return lastBulkMillis;
+    }
+
+    /** Grafts or resynchronizes links whose announcements are overdue, and returns when to call again. */
+    long update(Collection<RoomLink> links, long now) {
+        long nextMillis = Scheduler.NEVER;
+        RoomLink best = null;
+        for (RoomLink link : links) {
+            Connection connection = link.getConnection();
+            if (connection == null) {
+                continue;
+            }
+            long delay = replica.getRights().isJoined(link.getPeer().getName())
+                    ? replica.getDissemination().getRepairDelayMillis(link) * (1000 + link.jitterPermille / 2) / 1000
+                    : 0;
+            long missingSince = link.announcedTips.getMissingSinceMillis(now - delay, connection);
+            long dueMillis = Math.max(missingSince + delay, link.getBudget().getSuspendedUntil());
+            nextMillis = Math.min(nextMillis, Math.max(dueMillis, now + RoomReplica.BUSY_INTERVAL_MILLIS));
+            if (now < dueMillis) {
+                continue;
+            }
+            if (link.getInbound() != null) {
+                checkOwnStream(link, missingSince, now);
+            } else if (!link.isGrafted()
+                    && !link.isEager()
+                    && !isDeferred(link, now - missingSince, now)
+                    && (best == null || isPreferred(link, best))) {
+                best = link;
+            }
+        }
+        if (best != null && makeWay(links, now)) {
+            best.graft(now);
+        }
+        return nextMillis;
+    }
+
+    private void checkOwnStream(RoomLink link, long missingSince, long now) {
+        if (now - Math.max(missingSince, link.getIdleSinceMillis()) > 2 * getStallMillis(link)) {
+            link.resynchronize("announced events that it did not deliver");
+            if (link.isSuspended()) {
+                link.announcedTips.clear();
+            }
+        }
+    }
+
+    private boolean isDeferred(RoomLink link, long missingMillis, long now) {
+        long rate = getBulkRate(getStallMillis(link), now);
+        if (replica.hasQueuedPacks() || rate >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : FAST_PROGRESS_RATE)) {
+            return missingMillis < MAX_DEFERRAL_MILLIS;
+        }
+        return rate >= NEAR_PROGRESS_RATE && missingMillis < NEAR_MAX_DEFERRAL_MILLIS;
+    }
+
+    /** Ends a graft that has had its time to catch up, and returns false if one is still entitled to it. */
+    private boolean makeWay(Collection<RoomLink> links, long now) {
+        for (RoomLink link : links) {
+            Connection connection = link.getConnection();
+            if (connection != null && link.isEager()) {
+                connection.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
+            }
+            InboundStream stream = link.getInbound();
+            if (link.isGrafted() && (stream == null || !stream.isCaughtUp())) {
+                if (now - link.lastGraftMillis < getStallMillis(link)
+                        || isDeferred(link, now - link.lastGraftMillis, now)) {
+                    return false;
+                }
+                link.restartStream();
+            }
+        }
+        return true;
+    }
+
+    /** Prefers the link that has waited longest for a turn, so that a false claim delays the others only once. */
+    private static boolean isPreferred(RoomLink link, RoomLink other) {
+        return link.lastGraftMillis != other.lastGraftMillis
+                ? link.lastGraftMillis < other.lastGraftMillis
+                : link.getPeer().getDistanceClass() < other.getPeer().getDistanceClass();
+    }
+
+    private static long getStallMillis(RoomLink link) {
+        return (link.getPeer().isFar() ? 3000 : 1500) + 6L * link.getPeer().getRoundTripMillis();
+    }
+
+    private long getBulkRate(long windowMillis, long now) {
+        int slotCount = (int) Math.min(SLOT_COUNT, windowMillis / SLOT_MILLIS);
+        long bytes = 0;
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            bytes += now / SLOT_MILLIS - slotNumbers[slot] < slotCount ? slotBytes[slot] : 0;
+        }
+        return bytes * 1000 / ((long) slotCount * SLOT_MILLIS);
+    }
+}

@@ -1,0 +1,209 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.ArrayDeque;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Reassembles the packs of one subscription and imports them in order. */
+final class InboundStream implements Connection.Lane {
+    private static final int STATUS_BYTES = 8;
+
+    /** A whole pack, or a status if {@code status} is not null. */
+    private record Item(
+            byte[] bytes, int backlogCount, @Nullable Status status) {}
+
+    final int id;
+    final RoomLink link;
+    final Connection connection;
+    final long openedMillis;
+    private final RoomReplica replica;
+    private final StreamTable table;
+    private final ArrayDeque<Item> items = new ArrayDeque<>();
+    private byte @Nullable [] resumedPrefix;
+    private @Nullable ByteWriter partialPack;
+    private int partialPackLength;
+    private @Nullable PackImport currentImport;
+    private int backlogCount;
+    private int bufferedBytes;
+    private long lastChunkMillis;
+    private long caughtUpMillis = Scheduler.NEVER;
+
+    InboundStream(
+            int id,
+            RoomReplica replica,
+            RoomLink link,
+            Connection connection,
+            StreamTable table,
+            byte @Nullable [] resumedPrefix) {
+        this.id = id;
+        this.replica = replica;
+        this.link = link;
+        this.connection = connection;
+        this.table = table;
+        this.resumedPrefix = resumedPrefix;
+        openedMillis = replica.getNow();
+        lastChunkMillis = openedMillis;
+    }
+
+    void receiveChunk(PackChunk chunk) {
+        int end = chunk.offset() + chunk.bytes().length;
+        if (chunk.bytes().length == 0
+                || chunk.bytes().length != Math.min(PackChunk.MAX_BYTES, chunk.packLength() - chunk.offset())) {
+            throw new MalformedDataException("chunk is neither full nor the end of its pack");
+        }
+        lastChunkMillis = replica.getNow();
+        backlogCount = chunk.backlogCount();
+        replica.recordChunk(chunk);
+        if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
+            resumedPrefix = null;
+            enqueueItem(new Item(chunk.bytes(), backlogCount, null));
+            return;
+        }
+        ByteWriter pack = partialPack != null ? partialPack : startPartialPack(chunk);
+        if (chunk.offset() != pack.size() || chunk.packLength() != partialPackLength) {
+            throw new MalformedDataException("chunk at offset " + chunk.offset() + " does not continue its pack");
+        }
+        pack.writeBytes(chunk.bytes());
+        addBufferedBytes(chunk.bytes().length);
+        if (end == partialPackLength) {
+            endPartialPack();
+            enqueueItem(new Item(pack.toByteArray(), backlogCount, null));
+        }
+    }
+
+    void receiveStatus(Status status) {
+        if (status == Status.CAUGHT_UP && (caughtUpMillis != Scheduler.NEVER || partialPack != null)) {
+            throw new MalformedDataException("unexpected CAUGHT_UP status");
+        }
+        lastChunkMillis = replica.getNow();
+        enqueueItem(new Item(new byte[STATUS_BYTES], 0, status));
+    }
+
+    /** Releases the buffers, and returns the received part of a pack from which another stream can resume. */
+    byte @Nullable [] close() {
+        byte[] prefix = partialPack != null && partialPack.size() > 0 && items.isEmpty()
+                ? partialPack.toByteArray()
+                : resumedPrefix;
+        endPartialPack();
+        while (!items.isEmpty()) {
+            removeItem();
+        }
+        currentImport = null;
+        return prefix;
+    }
+
+    /** Returns whether the peer has said that more is coming. */
+    boolean expectsMore() {
+        return backlogCount > 0 || partialPack != null || !isCaughtUp();
+    }
+
+    boolean isCaughtUp() {
+        return caughtUpMillis != Scheduler.NEVER;
+    }
+
+    int getBacklogCount() {
+        return backlogCount;
+    }
+
+    int getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Returns the time from which this stream has had no excuse for not delivering an announced event. */
+    long getIdleSinceMillis() {
+        if (hasWork()) {
+            return replica.getNow();
+        }
+        return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, table.getLastBulkMillis(connection));
+    }
+
+    @Override
+    public boolean hasWork() {
+        return !items.isEmpty();
+    }
+
+    @Override
+    public long runSlice() {
+        Item item = items.element();
+        if (item.status != null) {
+            removeItem();
+            backlogCount = 0;
+            caughtUpMillis = replica.getNow();
+            link.handleStreamStatus(item.status);
+            return 1;
+        }
+        PackImport packImport = currentImport;
+        long cost = 0;
+        try {
+            if (packImport == null) {
+                cost += item.bytes.length / 100;
+                packImport = replica.startImport(item.bytes);
+            }
+            PackImport.Resolution resolution = packImport.resolveReferences();
+            currentImport = resolution == PackImport.Resolution.INCOMPLETE ? packImport : null;
+            if (resolution == PackImport.Resolution.INCOMPLETE) {
+                return cost + packImport.takeCost();
+            }
+            removeItem();
+            if (resolution == PackImport.Resolution.COMPLETE) {
+                return cost + replica.finishImport(link, connection, packImport, item.bytes);
+            }
+            link.resynchronize("sent events with unknown parents");
+        } catch (MalformedDataException e) {
+            link.recordFault("sent an invalid pack: " + e.getMessage());
+        }
+        cost += packImport == null ? PackCodec.MAX_BYTES / 1000 : packImport.takeCost();
+        connection.chargeOverhead(cost, "unusable packs");
+        return cost;
+    }
+
+    private ByteWriter startPartialPack(PackChunk chunk) {
+        if (chunk.offset() == 0) {
+            // Refuses a prefix from which no later stream could resume.
+            PackCodec.readEventCount(chunk.bytes());
+        }
+        table.startReassembly(this);
+        ByteWriter pack = new ByteWriter(Math.min(chunk.packLength(), 16 * PackChunk.MAX_BYTES));
+        if (resumedPrefix != null && chunk.offset() > 0) {
+            pack.writeBytes(resumedPrefix);
+            addBufferedBytes(pack.size());
+        }
+        resumedPrefix = null;
+        partialPack = pack;
+        partialPackLength = chunk.packLength();
+        return pack;
+    }
+
+    private void endPartialPack() {
+        if (partialPack != null) {
+            addBufferedBytes(-partialPack.size());
+            partialPack = null;
+            table.endReassembly(this);
+        }
+    }
+
+    private void enqueueItem(Item item) {
+        items.add(item);
+        addBufferedBytes(item.bytes.length);
+        connection.addQueuedBytes(item.bytes.length);
+        connection.scheduleInbound(this);
+    }
+
+    private void removeItem() {
+        int length = items.remove().bytes.length;
+        addBufferedBytes(-length);
+        connection.addQueuedBytes(-length);
+    }
+
+    private void addBufferedBytes(int bytes) {
+        bufferedBytes += bytes;
+        table.addBufferedBytes(bytes);
+    }
+}

@@ -1,0 +1,268 @@
+package org.dunmore.weft.federation.reconcile;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a peer the part of a room's log that it lacks, and then each new event. Live and bulk share this code. */
+final class OutboundStream implements Connection.Lane {
+    private static final int MAX_TARGET_COUNT = 4096;
+    private static final int MIN_TARGET_COUNT = 256;
+
+    /** A pack should take about a second of a slow link, at the usual size of an event. */
+    private static final int TYPICAL_EVENT_BYTES = 50;
+
+    private static final int MAX_SKIPPED_ROWS = 512;
+    private static final int BUILT_EVENT_COST = 2;
+    private static final int CHUNK_COST = 30;
+
+    private final RoomReplica replica;
+    private final Room room;
+    private final RoomLink link;
+    private final Connection connection;
+    private final Subscribe request;
+    private final PeerHoldings holdings;
+    private @Nullable ResumePoint resumePoint;
+
+    /** Set while the peer is removed from the room: it may read only the removal and that event's past. */
+    private @Nullable EventSet removalPast;
+
+    private int removalPosition = -1;
+    private int rightsVersion = -1;
+    private boolean mayRead;
+
+    private int cursor;
+    private int targetCount = MIN_TARGET_COUNT;
+    private byte @Nullable [] pendingPack;
+    private int pendingOffset;
+    private int pendingBacklogCount;
+    private boolean caughtUp;
+    private boolean closed;
+
+    OutboundStream(
+            RoomReplica replica, RoomLink link, Connection connection, Subscribe request, PeerHoldings holdings) {
+        this.replica = replica;
+        this.room = replica.getRoom();
+        this.link = link;
+        this.connection = connection;
+        this.request = request;
+        this.holdings = holdings;
+        resumePoint = request.resumePoint();
+    }
+
+    /** Records that the peer holds the positions from {@code startPosition} to the end, and {@code otherPositions}. */
+    void recordReceived(int startPosition, IntList otherPositions) {
+        EventSet held = holdings.getEvents();
+        otherPositions.forEach((int position) -> held.add(room.getEvent(position)));
+        addRange(held, startPosition, room.getLength());
+        if (cursor == startPosition) {
+            cursor = room.getLength();
+        }
+    }
+
+    void wake() {
+        if (hasWork()) {
+            connection.scheduleOutbound(this);
+        }
+    }
+
+    void close() {
+        closed = true;
+        connection.finishChunking(this);
+    }
+
+    @Override
+    public boolean hasWork() {
+        return !closed
+                && (pendingPack != null
+                        || rightsVersion != replica.getRights().getVersion()
+                        || cursor < getLimit()
+                        || isStatusDue());
+    }
+
+    @Override
+    public long runSlice() {
+        long cost = 1;
+        if (pendingPack == null) {
+            if (rightsVersion != replica.getRights().getVersion()) {
+                cost += updateRights();
+            }
+            if (cursor < getLimit()) {
+                cost += preparePack();
+            }
+        }
+        if (pendingPack != null) {
+            cost += sendChunk(pendingPack);
+        }
+        if (pendingPack == null && cursor >= getLimit() && isStatusDue()) {
+            caughtUp = true;
+            closed = !request.follow();
+            connection.send(new StreamStatus(request.streamId(), canServe() ? Status.CAUGHT_UP : Status.FORBIDDEN));
+        }
+        return cost;
+    }
+
+    private boolean canServe() {
+        return mayRead || removalPast != null;
+    }
+
+    /** A following stream without rights stays silent: the join that grants them may be on its way. */
+    private boolean isStatusDue() {
+        return !caughtUp && (canServe() || !request.follow());
+    }
+
+    private int getLimit() {
+        return mayRead || (removalPast != null && cursor <= removalPosition) ? replica.getSendableLength() : 0;
+    }
+
+    private long updateRights() {
+        ReadRights rights = replica.getRights();
+        boolean firstCheck = rightsVersion < 0;
+        boolean couldRead = mayRead;
+        rightsVersion = rights.getVersion();
+        String serverName = connection.getPeer().getName();
+        mayRead = rights.isJoined(serverName) || rights.mayJoin(serverName, request.joiningUser());
+        int formerRemovalPosition = removalPosition;
+        removalPosition = mayRead || !request.joiningUser().isEmpty() ? -1 : rights.findRemovalPosition(serverName);
+        long cost = mayRead ? 0 : 1000;
+        if (removalPosition != formerRemovalPosition) {
+            removalPast = removalPosition < 0 ? null : EventSet.computeCausalPast(room, removalPosition);
+            cost += Math.max(0, removalPosition) / 10;
+            connection.chargeOverhead(cost, "history after its removal");
+        }
+        if (firstCheck || mayRead != couldRead || removalPosition != formerRemovalPosition) {
+            cursor = holdings.getEvents().findFirstGapBound();
+            cost += room.getChains().getBranchCount();
+        }
+        return cost;
+    }
+
+    private long preparePack() {
+        EventSet held = holdings.getEvents();
+        int limit = getLimit();
+        int skipEnd = Math.min(limit, cursor + MAX_SKIPPED_ROWS);
+        while (cursor < skipEnd && held.contains(room.getEvent(cursor))) {
+            cursor++;
+        }
+        if (cursor == skipEnd) {
+            if (cursor < limit) {
+                cursor = Math.max(cursor, held.findFirstGapBound());
+            }
+            return MAX_SKIPPED_ROWS / 16;
+        }
+        int startPosition = cursor;
+        int count = resumePoint != null ? resumePoint.eventCount() : targetCount;
+        EncodedPack cached = replica.findPack(startPosition);
+        long cost;
+        int eventCount;
+        if (cached != null && resumePoint == null && canReuse(cached, held, limit)) {
+            cursor = cached.endPosition();
+            addRange(held, startPosition, cursor);
+            eventCount = cursor - startPosition;
+            pendingPack = cached.bytes();
+            cost = eventCount / 16;
+        } else {
+            eventCount = buildPack(held, limit, count);
+            cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
+        }
+        if (pendingPack != null) {
+            startPack(pendingPack, held, limit);
+        }
+        if (link.getBudget().recordServed(replica.getNow(), eventCount, room.getLength())) {
+            connection.chargeOverhead(cost + eventCount, "repeated history");
+        }
+        return cost;
+    }
+
+    private boolean canReuse(EncodedPack cached, EventSet held, int limit) {
+        int eventCount = cached.endPosition() - cursor;
+        if (!mayRead
+                || cached.endPosition() > limit
+                || (cached.endPosition() < limit && eventCount < MIN_TARGET_COUNT)
+                || (cached.divisible() && eventCount > 2 * targetCount)) {
+            return false;
+        }
+        for (int position = cursor; position < cached.endPosition(); position++) {
+            if (held.contains(room.getEvent(position))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int buildPack(EventSet held, int limit, int count) {
+        EventSet permitted = removalPast;
+        PackBuilder.Result result = PackBuilder.buildPack(
+                room,
+                cursor,
+                limit,
+                count,
+                event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
+        Pack pack = result.pack();
+        if (pack != null && permitted != null && !pack.hasCoveringSignatures()) {
+            // The signatures are on events after the removal. The server that wrote the removal offers it instead.
+            removalPast = null;
+            return 0;
+        }
+        if (pack != null) {
+            result.events().forEach(held::add);
+            pendingPack = PackCodec.encode(pack);
+            if (pack.entries().size() == result.endPosition() - cursor) {
+                replica.cachePack(cursor, new EncodedPack(pendingPack, result.endPosition(), true));
+            }
+        }
+        cursor = result.endPosition();
+        return result.events().size();
+    }
+
+    private void startPack(byte[] bytes, EventSet held, int limit) {
+        pendingOffset = 0;
+        if (resumePoint != null
+                && resumePoint.length() < bytes.length
+                && Arrays.equals(new Sha256().hash(bytes, 0, resumePoint.length()), resumePoint.digest())) {
+            pendingOffset = resumePoint.length();
+        }
+        resumePoint = null;
+        pendingBacklogCount = cursor < limit && mayRead ? held.countMissing() : 0;
+        int maxCount =
+                connection.getPeer().isFar() ? connection.getWriteRate() / TYPICAL_EVENT_BYTES : MAX_TARGET_COUNT;
+        targetCount = Math.clamp(Math.min(4 * targetCount, maxCount), MIN_TARGET_COUNT, MAX_TARGET_COUNT);
+    }
+
+    private long sendChunk(byte[] bytes) {
+        if (bytes.length > PackChunk.MAX_BYTES && !connection.tryStartChunking(this)) {
+            return 1;
+        }
+        int end = Math.min(bytes.length, pendingOffset + PackChunk.MAX_BYTES);
+        connection.send(new PackChunk(
+                request.streamId(),
+                pendingBacklogCount,
+                bytes.length,
+                pendingOffset,
+                Arrays.copyOfRange(bytes, pendingOffset, end)));
+        pendingOffset = end;
+        if (end == bytes.length) {
+            pendingPack = null;
+            connection.finishChunking(this);
+        }
+        return CHUNK_COST;
+    }
+
+    private void addRange(EventSet held, int startPosition, int endPosition) {
+        for (int position = startPosition; position < endPosition; position++) {
+            held.add(room.getEvent(position));
+        }
+    }
+}

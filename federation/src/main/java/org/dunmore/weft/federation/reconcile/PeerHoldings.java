@@ -1,0 +1,89 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.wire.Head;
+
+/**
+ * The events that a peer holds, as far as this server can tell.
+ *
+ * <p>A head beyond this server's only branch of an origin is assumed to extend that branch. If a fork makes that wrong,
+ * the peer finds parents or tips missing, and subscribes again with exact heads.
+ */
+final class PeerHoldings {
+    private static final int LOOKUP_COST = 100;
+
+    private final Room room;
+    private final EventSet events;
+    private final Map<ServerKey, Integer> sequencesOfUnknownOrigins = new HashMap<>();
+    private int checkedOriginCount;
+    private boolean diverged;
+    private long cost;
+
+    PeerHoldings(Room room, List<Head> heads) {
+        this.room = room;
+        events = new EventSet(room);
+        checkedOriginCount = room.getChains().getOrigins().size();
+        heads.forEach(this::addHead);
+        events.addCitedBranches();
+        cost += 5L * heads.size() + room.getChains().getBranchCount();
+    }
+
+    /** Returns whether a head lies on a branch that this server lacks, with no locator to find the fork. */
+    boolean hasDiverged() {
+        return diverged;
+    }
+
+    long getCost() {
+        return cost;
+    }
+
+    /** Returns the set, brought up to date with the origins that the room has gained. */
+    EventSet getEvents() {
+        List<Origin> origins = room.getChains().getOrigins();
+        for (; checkedOriginCount < origins.size(); checkedOriginCount++) {
+            Origin origin = origins.get(checkedOriginCount);
+            Integer sequence =
+                    sequencesOfUnknownOrigins.remove(origin.getCertificate().key());
+            if (sequence != null && origin.getBranches().size() == 1) {
+                events.addPrefix(origin.getLatestBranch().getIndex(), sequence);
+            }
+        }
+        return events;
+    }
+
+    private void addHead(Head head) {
+        Origin origin = room.getChains().findOrigin(head.origin());
+        if (origin == null) {
+            if (!head.exact()) {
+                sequencesOfUnknownOrigins.put(head.origin(), head.sequence());
+            }
+            return;
+        }
+        Branch latest = origin.getLatestBranch();
+        if (latest.getHeadId().equals(head.id())) {
+            events.addPrefix(latest.getIndex(), latest.getHeadSequence());
+        } else if (origin.getBranches().size() == 1 && head.sequence() > latest.getHeadSequence()) {
+            if (!head.exact()) {
+                events.addPrefix(latest.getIndex(), head.sequence());
+            }
+        } else {
+            int position = room.findRecentPosition(head.id());
+            if (position < 0) {
+                cost += LOOKUP_COST;
+                position = room.findPosition(head.id());
+            }
+            if (position >= 0) {
+                events.add(room.getEvent(position));
+            } else {
+                diverged |= !head.exact();
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.Link;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.UnknownRoom;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of all rooms, and the routing of peers' messages to them. */
+public final class Replicator {
+    /** The limit on the part of a pack that a room keeps for resumption. */
+    static final int MAX_RESUMED_BYTES = 512 * 1024;
+
+    private static final int PACK_CACHE_BYTES = 10 << 20;
+    private static final int MAX_EMPTY_ROOMS = 1024;
+
+    /** How long a room without events is kept for a fetch to start. */
+    private static final long EMPTY_ROOM_MILLIS = 30_000;
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final Function<RoomReplica, Dissemination> disseminationFactory;
+    private final Consumer<RoomReplica> joinListener;
+    private final StreamTable streams;
+    private final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
+    private final Map<RoomId, RoomReplica> replicas = new LinkedHashMap<>();
+    private final Set<RoomReplica> appendedReplicas = new LinkedHashSet<>();
+    private final Map<RoomId, Long> fetchDeadlines = new HashMap<>();
+    private long lastAppendMillis = Scheduler.DISTANT_PAST;
+
+    /** {@code joinListener} is called when this server gains its first or loses its last joined user in a room. */
+    public Replicator(
+            NodeContext context,
+            PeerManager peers,
+            Function<RoomReplica, Dissemination> disseminationFactory,
+            Consumer<RoomReplica> joinListener) {
+        this.context = context;
+        this.peers = peers;
+        this.disseminationFactory = disseminationFactory;
+        this.joinListener = joinListener;
+        streams = new StreamTable(context.scheduler());
+        context.rooms().getRooms().forEach(room -> addReplica(room, room.getLength()));
+        context.rooms().addAppendListener(this::handleAppended);
+    }
+
+    public @Nullable RoomReplica findReplica(RoomId roomId) {
+        return replicas.get(roomId);
+    }
+
+    public Collection<RoomReplica> getReplicas() {
+        return Collections.unmodifiableCollection(replicas.values());
+    }
+
+    /** Returns the replica of a room that is about to be fetched. It is discarded if no event arrives. */
+    public RoomReplica openReplica(RoomId roomId) {
+        long now = context.scheduler().getNow();
+        fetchDeadlines.values().removeIf(deadline -> deadline <= now);
+        fetchDeadlines.put(roomId, now + EMPTY_ROOM_MILLIS);
+        RoomReplica replica = replicas.get(roomId);
+        return replica != null ? replica : addReplica(context.rooms().openRoom(roomId), 0);
+    }
+
+    public long getLastAppendMillis() {
+        return lastAppendMillis;
+    }
+
+    public void publishAppended() {
+        for (RoomReplica replica : List.copyOf(appendedReplicas)) {
+            if (replica.publishAppended()) {
+                appendedReplicas.remove(replica);
+            }
+        }
+    }
+
+    public boolean hasUnpublishedEvents() {
+        return !appendedReplicas.isEmpty();
+    }
+
+    public void handlePeerChanged(Peer peer) {
+        List.copyOf(replicas.values()).forEach(replica -> replica.handlePeerChanged(peer));
+    }
+
+    public void handleDisconnected(Connection connection) {
+        streams.removeConnection(connection);
+        handlePeerChanged(connection.getPeer());
+    }
+
+    public boolean routeStreamMessage(Connection connection, Message message) {
+        return streams.routeMessage(connection, message);
+    }
+
+    /** Handles a message for a room's link with the sender, and returns the cost. */
+    public long handleMessage(Connection connection, RoomMessage message) {
+        RoomReplica replica = replicas.get(message.roomId());
+        if (message instanceof RoomProof proof) {
+            return replica == null ? restoreRoom(connection, proof) : 0;
+        }
+        if (replica != null) {
+            return replica.getLink(connection.getPeer()).handleMessage(connection, message);
+        }
+        switch (message) {
+            case Subscribe subscribe -> {
+                connection.send(new StreamStatus(subscribe.streamId(), Status.UNKNOWN_ROOM));
+                connection.send(new UnknownRoom(message.roomId()));
+            }
+            case Announce _, Link _, HeadsRequest _ -> connection.send(new UnknownRoom(message.roomId()));
+            default -> {}
+        }
+        return 20;
+    }
+
+    PeerManager getPeers() {
+        return peers;
+    }
+
+    StreamTable getStreams() {
+        return streams;
+    }
+
+    SizedCache<EncodedPack> getPackCache() {
+        return packCache;
+    }
+
+    Dissemination createDissemination(RoomReplica replica) {
+        return disseminationFactory.apply(replica);
+    }
+
+    void notifyJoinChanged(RoomReplica replica) {
+        joinListener.accept(replica);
+    }
+
+    /** Returns whether the room was recently opened to be fetched from its start. */
+    boolean isRestoring(RoomReplica replica) {
+        return fetchDeadlines.getOrDefault(replica.getRoom().getId(), 0L)
+                > context.scheduler().getNow();
+    }
+
+    boolean discardIfUnused(RoomReplica emptyReplica) {
+        if (isRestoring(emptyReplica) || emptyReplica.isReceiving()) {
+            return false;
+        }
+        if (replicas.remove(emptyReplica.getRoom().getId(), emptyReplica)) {
+            context.rooms().closeIfEmpty(emptyReplica.getRoom());
+        }
+        return true;
+    }
+
+    private long restoreRoom(Connection connection, RoomProof proof) {
+        ServerCertificate certificate = context.trustRoot().verify(proof.certificate());
+        Event event = new EventCodec().decode(proof.encodedEvent(), proof.content());
+        if (!certificate.name().equals(context.getServerName())
+                || !event.origin().equals(certificate.key())
+                || !event.getRoomId().equals(proof.roomId())
+                || !Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
+            throw new MalformedDataException("room proof is not an event that this server signed in that room");
+        }
+        if (fetchDeadlines.size() < MAX_EMPTY_ROOMS) {
+            openReplica(proof.roomId())
+                    .getLink(connection.getPeer())
+                    .handleMessage(connection, new Offer(proof.roomId(), event.id()));
+        }
+        return 500;
+    }
+
+    private void handleAppended(Room room) {
+        RoomReplica replica = replicas.get(room.getId());
+        if (replica == null) {
+            replica = addReplica(room, 0);
+        }
+        replica.handleAppended();
+        appendedReplicas.add(replica);
+        lastAppendMillis = context.scheduler().getNow();
+    }
+
+    private RoomReplica addReplica(Room room, int durableLength) {
+        RoomReplica replica = new RoomReplica(this, context, room, durableLength);
+        replicas.put(room.getId(), replica);
+        return replica;
+    }
+}

@@ -1,0 +1,505 @@
+package org.dunmore.weft.federation.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.Heads;
+import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.Link;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.Presence;
+import org.dunmore.weft.federation.wire.Message.Push;
+import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.UnknownRoom;
+import org.dunmore.weft.federation.wire.Message.Unsubscribe;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One room's exchange with one peer: the link's mode, a stream in each direction, and announcements. */
+public final class RoomLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoomLink.class);
+
+    /** A stream restarts when its duplicates exceed twice its new events by this many: another source is ahead. */
+    private static final int MAX_DUPLICATE_SCORE = 128;
+
+    private static final int MAX_FRUITLESS_RESYNCHRONIZATIONS = 3;
+    private static final long GRAFT_IDLE_MILLIS = 10_000;
+    private static final int BUSY_TIP_COUNT = 4;
+
+    final AnnouncedTips announcedTips;
+
+    /** A random fraction of 1,000 that spreads the reactions of different servers to one gap. */
+    final int jitterPermille;
+
+    long lastGraftMillis = Scheduler.DISTANT_PAST;
+
+    private final RoomReplica replica;
+    private final RoomId roomId;
+    private final Peer peer;
+    private final RoomBudget budget = new RoomBudget();
+    private final Backoff restartBackoff = new Backoff(250, 16_000);
+    private final Backoff proofBackoff = new Backoff(500, 60_000);
+    private LinkMode ownMode = LinkMode.NONE;
+
+    // The rest belongs to one connection.
+    private @Nullable Connection connection;
+    private LinkMode sentMode = LinkMode.NONE;
+    private LinkMode peerMode = LinkMode.NONE;
+    private @Nullable InboundStream inbound;
+    private @Nullable OutboundStream outbound;
+    private @Nullable PushBuffer pushBuffer;
+    private @Nullable Consumer<@Nullable Status> joinCallback;
+    private String joiningUser = "";
+    private boolean grafted;
+    private long lastNewEventMillis;
+    private boolean needsHeads;
+    private boolean awaitsHeads;
+    private Set<ServerKey> doubtedOrigins = Set.of();
+    private int fruitlessCount;
+    private int duplicateScore;
+    private int announcedLength;
+    private boolean announcedAllTips;
+    private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
+    private Set<Integer> receivedPresence = Set.of();
+    private Set<Integer> sentPresence = Set.of();
+
+    RoomLink(RoomReplica replica, Peer peer, int jitterPermille) {
+        this.replica = replica;
+        this.peer = peer;
+        this.jitterPermille = jitterPermille;
+        roomId = replica.getRoom().getId();
+        announcedTips = new AnnouncedTips(replica.getRoom());
+        connection = peer.getConnection();
+    }
+
+    public Peer getPeer() {
+        return peer;
+    }
+
+    public RoomBudget getBudget() {
+        return budget;
+    }
+
+    public @Nullable Connection getConnection() {
+        return connection;
+    }
+
+    public boolean isSuspended() {
+        return budget.getSuspendedUntil() > replica.getNow();
+    }
+
+    public LinkMode getMode() {
+        return ownMode.compareTo(peerMode) > 0 ? ownMode : peerMode;
+    }
+
+    public boolean isEager() {
+        return connection != null && getMode() == LinkMode.EAGER;
+    }
+
+    /** Returns whether this server follows the peer outside the tree, because the tree did not deliver. */
+    public boolean isGrafted() {
+        return grafted;
+    }
+
+    public void setOwnMode(LinkMode mode) {
+        ownMode = mode;
+    }
+
+    /** Returns the name hashes of the members that the peer claims to reach. */
+    public Set<Integer> getPresence() {
+        return receivedPresence;
+    }
+
+    public void sendPresence(Set<Integer> memberHashes) {
+        if (connection != null && !memberHashes.equals(sentPresence)) {
+            sentPresence = memberHashes;
+            connection.send(new Presence(
+                    roomId, memberHashes.stream().limit(Presence.MAX_MEMBERS).toList()));
+        }
+    }
+
+    /**
+     * Fetches the history on behalf of a user who is about to join. {@code callback} receives the final status, or null
+     * if the stream breaks.
+     */
+    public void fetchForJoin(String userId, Consumer<@Nullable Status> callback) {
+        cancelInbound();
+        joiningUser = userId;
+        joinCallback = callback;
+        replica.wakeNow();
+    }
+
+    /** Ends {@link #fetchForJoin} with {@code status}. */
+    public void endJoinFetch(@Nullable Status status) {
+        Consumer<@Nullable Status> callback = joinCallback;
+        if (callback != null) {
+            cancelInbound();
+            joinCallback = null;
+            joiningUser = "";
+            callback.accept(status);
+        }
+    }
+
+    /** Returns the time from which the peer has had no excuse for not delivering. */
+    public long getIdleSinceMillis() {
+        return inbound == null ? Scheduler.DISTANT_PAST : inbound.getIdleSinceMillis();
+    }
+
+    @Nullable
+    InboundStream getInbound() {
+        return inbound;
+    }
+
+    void closeStreams() {
+        cancelInbound();
+        closeOutbound();
+    }
+
+    void resetConnection() {
+        closeStreams();
+        connection = peer.getConnection();
+        pushBuffer = null;
+        grafted = false;
+        awaitsHeads = false;
+        peerMode = LinkMode.NONE;
+        receivedPresence = Set.of();
+        announcedTips.clear();
+        resetSentState();
+        restartBackoff.reset();
+        if (connection == null) {
+            endJoinFetch(null);
+        }
+    }
+
+    /** Brings the mode, subscription and announcements in line with what is wanted, and returns when to call again. */
+    long update(long now) {
+        if (connection == null) {
+            return Scheduler.NEVER;
+        }
+        if (sentMode != ownMode) {
+            sentMode = ownMode;
+            connection.send(new Link(roomId, ownMode));
+        }
+        if (getMode() != LinkMode.NONE || inbound != null) {
+            connection.markUsed();
+        }
+        return Math.min(updateSubscription(connection, now), announceTips(connection, now));
+    }
+
+    void wakeOutbound() {
+        if (outbound != null) {
+            outbound.wake();
+        }
+    }
+
+    void graft(long now) {
+        grafted = true;
+        lastGraftMillis = now;
+        lastNewEventMillis = now;
+    }
+
+    /** Drops the stream and whatever is in flight. A link that is still wanted subscribes again after a delay. */
+    void restartStream() {
+        cancelInbound();
+        grafted = false;
+        restartBackoff.recordFailure(replica.getNow());
+        replica.wakeNow();
+    }
+
+    /** Restarts the stream after an exchange of heads, which finds forks. A peer for which that never helps is at fault. */
+    void resynchronize(String cause) {
+        LOGGER.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
+        if (++fruitlessCount > MAX_FRUITLESS_RESYNCHRONIZATIONS) {
+            recordFault(cause);
+            return;
+        }
+        cancelInbound();
+        needsHeads = true;
+        if (fruitlessCount > 1) {
+            restartBackoff.recordFailure(replica.getNow());
+        }
+        replica.wakeNow();
+    }
+
+    void recordFault(String cause) {
+        budget.recordFault(replica.getNow(), cause);
+        suspend();
+    }
+
+    /** Stops taking events from the peer, until its budget allows. */
+    void suspend() {
+        LOGGER.warn(
+                "Throttling {} in room {} for {} ms: {}",
+                peer.getName(),
+                roomId,
+                budget.getSuspendedUntil() - replica.getNow(),
+                budget.getEvidence());
+        cancelInbound();
+        grafted = false;
+        fruitlessCount = 0;
+        endJoinFetch(null);
+        replica.wakeNow();
+    }
+
+    /** Records an imported pack whose new events start at {@code startPosition}. */
+    void recordImport(int startPosition, int eventCount, PackImport packImport) {
+        if (outbound != null) {
+            outbound.recordReceived(startPosition, packImport.getDuplicatePositions());
+        }
+        int newCount = packImport.getNewCount();
+        if (newCount > 0) {
+            lastNewEventMillis = replica.getNow();
+            fruitlessCount = 0;
+        }
+        duplicateScore = Math.max(0, duplicateScore + eventCount - 3 * newCount);
+        if (duplicateScore >= MAX_DUPLICATE_SCORE && inbound != null) {
+            LOGGER.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
+            restartStream();
+        }
+    }
+
+    void handleStreamStatus(Status status) {
+        if (status == Status.CAUGHT_UP) {
+            doubtedOrigins = Set.of();
+            replica.finishRecovery();
+            replica.wakeNow();
+        }
+        if (status == Status.DIVERGED) {
+            resynchronize("refused heads with a locator");
+        } else if (joinCallback != null) {
+            endJoinFetch(status);
+        } else if (status != Status.CAUGHT_UP) {
+            restartStream();
+        }
+    }
+
+    /** Handles a message about this room, and returns the cost. */
+    long handleMessage(Connection source, RoomMessage message) {
+        Room room = replica.getRoom();
+        switch (message) {
+            case Link link -> peerMode = link.mode();
+            case Announce announce -> announcedTips.add(announce.tips(), replica.getNow());
+            case Offer offer -> announcedTips.add(List.of(offer.eventId()), replica.getNow());
+            case Presence presence -> {
+                receivedPresence = new HashSet<>(presence.memberHashes());
+                replica.wakeSoon();
+                return receivedPresence.size() / 8;
+            }
+            case Subscribe subscribe -> {
+                return openOutbound(source, subscribe);
+            }
+            case Unsubscribe _ -> closeOutbound();
+            case Push push -> {
+                if (pushBuffer == null) {
+                    pushBuffer = new PushBuffer(replica, this, source);
+                }
+                if (!isSuspended()) {
+                    pushBuffer.add(push.pack());
+                }
+                return 0;
+            }
+            case HeadsRequest _ -> {
+                boolean permitted = replica.getRights().isJoined(peer.getName());
+                List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
+                source.send(new Heads(roomId, heads));
+                return 10L * heads.size() + room.getChains().getBranchCount();
+            }
+            case Heads heads -> {
+                return acceptHeads(heads.heads());
+            }
+            case UnknownRoom _ -> sendRoomProof(source);
+            default -> throw new IllegalArgumentException("not a link message: " + message);
+        }
+        replica.wakeSoon();
+        return 20;
+    }
+
+    private long acceptHeads(List<Head> heads) {
+        if (!awaitsHeads) {
+            return 0;
+        }
+        awaitsHeads = false;
+        needsHeads = false;
+        Room room = replica.getRoom();
+        doubtedOrigins = HeadsBuilder.findDoubtedOrigins(room, heads);
+        if (heads.isEmpty() || fruitlessCount > 1) {
+            doubtedOrigins = room.getChains().getOrigins().stream()
+                    .map(origin -> origin.getCertificate().key())
+                    .collect(Collectors.toSet());
+        }
+        replica.wakeNow();
+        return 100L * heads.size();
+    }
+
+    private long openOutbound(Connection source, Subscribe subscribe) {
+        closeOutbound();
+        Room room = replica.getRoom();
+        PeerHoldings holdings = new PeerHoldings(room, subscribe.heads());
+        if (room.getLength() == 0 || holdings.hasDiverged()) {
+            source.send(new StreamStatus(
+                    subscribe.streamId(), holdings.hasDiverged() ? Status.DIVERGED : Status.UNKNOWN_ROOM));
+        } else {
+            outbound = new OutboundStream(replica, this, source, subscribe, holdings);
+            replica.addSendingLink(this);
+            outbound.wake();
+        }
+        return 200 + holdings.getCost();
+    }
+
+    private void closeOutbound() {
+        if (outbound != null) {
+            outbound.close();
+            outbound = null;
+            replica.removeSendingLink(this);
+        }
+    }
+
+    private long updateSubscription(Connection current, long now) {
+        if (grafted && inbound != null && !inbound.expectsMore() && !inbound.hasWork()) {
+            long maxMillis = replica.getDissemination().getMaxGraftMillis();
+            grafted = now - lastNewEventMillis < GRAFT_IDLE_MILLIS && now - lastGraftMillis < maxMillis;
+        }
+        if (isSuspended()) {
+            return budget.getSuspendedUntil();
+        }
+        if (!isEager() && !grafted && joinCallback == null) {
+            cancelInbound();
+            return Scheduler.NEVER;
+        }
+        if (inbound != null) {
+            if (inbound.getBacklogCount() > 0) {
+                current.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
+            }
+            return grafted || inbound.getBacklogCount() > 0 ? now + RoomReplica.BUSY_INTERVAL_MILLIS : Scheduler.NEVER;
+        }
+        if (now < restartBackoff.getEndMillis()) {
+            return restartBackoff.getEndMillis();
+        }
+        if (!needsHeads) {
+            subscribe(current);
+        } else if (!awaitsHeads) {
+            awaitsHeads = true;
+            current.send(new HeadsRequest(roomId));
+        }
+        return Scheduler.NEVER;
+    }
+
+    private void subscribe(Connection current) {
+        byte[] prefix = replica.takePartialPack();
+        inbound = replica.openStream(this, current, prefix);
+        duplicateScore = 0;
+        ResumePoint resumePoint = null;
+        if (prefix != null) {
+            resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
+        }
+        current.send(new Subscribe(
+                roomId,
+                inbound.id,
+                joinCallback == null,
+                joiningUser,
+                HeadsBuilder.buildHeads(replica.getRoom(), doubtedOrigins),
+                resumePoint));
+    }
+
+    private void cancelInbound() {
+        if (inbound != null && connection != null) {
+            connection.send(new Unsubscribe(roomId));
+        }
+        closeInbound();
+    }
+
+    private void closeInbound() {
+        if (inbound != null) {
+            replica.closeStream(inbound);
+            inbound = null;
+        }
+    }
+
+    private long announceTips(Connection current, long now) {
+        Room room = replica.getRoom();
+        boolean changed = announcedLength != room.getLength();
+        if ((!changed && announcedAllTips) || !replica.getRights().isJoined(peer.getName())) {
+            return Scheduler.NEVER;
+        }
+        long interval = replica.getDissemination().getAnnounceIntervalMillis(this);
+        if (now - lastAnnounceMillis < interval) {
+            return lastAnnounceMillis + interval;
+        }
+        List<EventId> tips = new ArrayList<>(
+                room.getChains().getTips().stream().map(Branch::getHeadId).toList());
+        // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.
+        int maxCount = changed && lastAnnounceMillis != Scheduler.DISTANT_PAST ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
+        announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
+        if (tips.size() > maxCount) {
+            tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
+        }
+        current.send(new Announce(roomId, tips));
+        announcedLength = room.getLength();
+        lastAnnounceMillis = now;
+        return announcedAllTips ? Scheduler.NEVER : now + interval;
+    }
+
+    /** Shows a member that has lost the room an event that it signed there, and then repeats what it has ignored. */
+    private void sendRoomProof(Connection source) {
+        Room room = replica.getRoom();
+        long now = replica.getNow();
+        awaitsHeads = false;
+        if (!replica.getRights().isJoined(peer.getName()) || now < proofBackoff.getEndMillis()) {
+            return;
+        }
+        proofBackoff.recordFailure(now);
+        for (Origin origin : room.getChains().getOrigins()) {
+            if (origin.getCertificate().name().equals(peer.getName())) {
+                StoredEvent head = room.getEvent(origin.getLatestBranch().getHeadPosition());
+                Event event = room.rebuildEvent(head);
+                source.send(new RoomProof(
+                        roomId,
+                        origin.getCertificate().encoded(),
+                        new EventCodec().encode(event),
+                        event.body().content(),
+                        requireNonNull(head.getSignature())));
+                resetSentState();
+                return;
+            }
+        }
+    }
+
+    private void resetSentState() {
+        sentMode = LinkMode.NONE;
+        sentPresence = Set.of();
+        announcedLength = 0;
+        announcedAllTips = false;
+        lastAnnounceMillis = Scheduler.DISTANT_PAST;
+    }
+}

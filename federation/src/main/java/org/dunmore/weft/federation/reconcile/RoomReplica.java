@@ -1,0 +1,379 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Chains;
+import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one room in step with the other servers that are in it. */
+public final class RoomReplica {
+    /** How often a room is examined while a transfer runs or events are overdue. */
+    static final long BUSY_INTERVAL_MILLIS = 250;
+
+    private static final long IDLE_INTERVAL_MILLIS = 30_000;
+    private static final long COALESCE_MILLIS = 20;
+    private static final long APPEND_COALESCE_MILLIS = 250;
+
+    /** How long a send after a start waits for this server's own chain, which an old disk may lack. */
+    private static final long RECOVERY_TIMEOUT_MILLIS = 2000;
+
+    private final Replicator replicator;
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final Room room;
+    private final ReadRights rights;
+    private final GapRepair repair = new GapRepair(this);
+    private final Dissemination dissemination;
+    private final Alarm alarm;
+    private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
+    private final Set<RoomLink> sendingLinks = new LinkedHashSet<>();
+    private final Set<InboundStream> inboundStreams = new LinkedHashSet<>();
+    private final Set<PushBuffer> waitingPushBuffers = new LinkedHashSet<>();
+    private final CompletableFuture<Void> recovery = new CompletableFuture<>();
+    private List<Peer> members = List.of();
+    private byte @Nullable [] partialPack;
+    private @Nullable Connection lastDeliverer;
+    private boolean importing;
+    private int observedLength;
+
+    /** The log's length when the rights were last refreshed. Later events may have removed a reader. */
+    private int checkedLength;
+
+    private long costSinceRefresh;
+    private long lastRefreshCost;
+
+    /** The first own event that no sync has been requested for, or -1; then the first of each requested sync. */
+    private int unsyncedPosition = -1;
+
+    private final ArrayDeque<Integer> syncingPositions = new ArrayDeque<>();
+
+    RoomReplica(Replicator replicator, NodeContext context, Room room, int durableLength) {
+        this.replicator = replicator;
+        this.context = context;
+        this.room = room;
+        scheduler = context.scheduler();
+        rights = new ReadRights(room);
+        observedLength = durableLength;
+        alarm = new Alarm(scheduler, this::update);
+        dissemination = replicator.createDissemination(this);
+        refreshRights();
+        if (durableLength == 0 ? room.getLength() > 0 : members.isEmpty()) {
+            finishRecovery();
+        }
+        scheduler.schedule(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
+        alarm.wakeNow();
+    }
+
+    public Room getRoom() {
+        return room;
+    }
+
+    /** Returns the other servers with a joined user, by name. The list is replaced whenever they change. */
+    public List<Peer> getMembers() {
+        return members;
+    }
+
+    public boolean isMember(String serverName) {
+        return rights.isJoined(serverName);
+    }
+
+    public boolean isJoined() {
+        return rights.isJoined(context.getServerName());
+    }
+
+    public Collection<RoomLink> getLinks() {
+        return links.values();
+    }
+
+    public RoomLink getLink(Peer peer) {
+        return links.computeIfAbsent(peer, _ -> new RoomLink(this, peer, scheduler.drawRandom(1000)));
+    }
+
+    public boolean isSuspended(Peer peer) {
+        RoomLink link = links.get(peer);
+        return link != null && link.isSuspended();
+    }
+
+    public Dissemination getDissemination() {
+        return dissemination;
+    }
+
+    /** Returns when part of a large gap last arrived. */
+    public long getLastBulkMillis() {
+        return repair.getLastBulkMillis();
+    }
+
+    public int getPendingEventCount() {
+        return inboundStreams.stream()
+                .mapToInt(InboundStream::getBacklogCount)
+                .max()
+                .orElse(0);
+    }
+
+    /** Completes when a peer has returned what it holds of this server's own chain, or after a timeout. */
+    public CompletableFuture<Void> getRecovery() {
+        return recovery;
+    }
+
+    public void wakeNow() {
+        alarm.wakeNow();
+    }
+
+    void wakeSoon() {
+        alarm.wakeAfter(COALESCE_MILLIS);
+    }
+
+    long getNow() {
+        return scheduler.getNow();
+    }
+
+    ReadRights getRights() {
+        return rights;
+    }
+
+    /** Returns how much of the log may leave this server: an origin sends an event only when it is durable. */
+    int getSendableLength() {
+        int length = syncingPositions.isEmpty() ? checkedLength : Math.min(checkedLength, syncingPositions.element());
+        return unsyncedPosition < 0 ? length : Math.min(length, unsyncedPosition);
+    }
+
+    void finishRecovery() {
+        recovery.complete(null);
+    }
+
+    void handlePeerChanged(Peer peer) {
+        RoomLink link = links.get(peer);
+        if (link != null && !Objects.equals(link.getConnection(), peer.getConnection())) {
+            link.resetConnection();
+        }
+        if (link != null || rights.isJoined(peer.getName())) {
+            alarm.wakeAfter(peer.isUnreachable() ? COALESCE_MILLIS : 0);
+        }
+    }
+
+    void handleAppended() {
+        if (!importing && unsyncedPosition < 0) {
+            unsyncedPosition = observedLength;
+        }
+        observedLength = room.getLength();
+    }
+
+    /** Passes on what was appended since the last call. Returns false if it put that off for a later call. */
+    boolean publishAppended() {
+        if (unsyncedPosition >= 0) {
+            int startPosition = unsyncedPosition;
+            int endPosition = room.getLength();
+            syncingPositions.add(startPosition);
+            unsyncedPosition = -1;
+            scheduler.runAfterSync(() -> {
+                syncingPositions.remove();
+                sendingLinks.forEach(RoomLink::wakeOutbound);
+                dissemination.onOwnEventsDurable(startPosition, endPosition);
+            });
+        }
+        waitingPushBuffers.removeIf(buffer -> !buffer.retry());
+        // In a catch-up, resolving the current state may take at most a fifth of the time.
+        if (costSinceRefresh < 4 * lastRefreshCost
+                && hasQueuedPacks()
+                && replicator.getPeers().isStorageAvailable()) {
+            return false;
+        }
+        refreshRights();
+        sendingLinks.forEach(RoomLink::wakeOutbound);
+        alarm.wakeAfter(APPEND_COALESCE_MILLIS);
+        return true;
+    }
+
+    PackImport startImport(byte[] bytes) {
+        return new PackImport(context.rooms(), room, PackCodec.decode(bytes), context.trustRoot());
+    }
+
+    /** Verifies and stores a pack whose references are resolved, and returns the cost. */
+    long finishImport(RoomLink link, Connection connection, PackImport packImport, byte[] bytes) {
+        packImport.verify();
+        int ownForkCount = packImport.countForks(link.getPeer().getName());
+        if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
+            throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
+        }
+        int startPosition = room.getLength();
+        importing = true;
+        try {
+            packImport.commit();
+        } finally {
+            importing = false;
+        }
+        int eventCount = PackCodec.readEventCount(bytes);
+        link.recordImport(startPosition, eventCount, packImport);
+        if (needsMerge(packImport)) {
+            context.rooms().mergeTips(room);
+            // The pack waits for the merge event, so that no other server receives the fork tips uncited.
+            unsyncedPosition = unsyncedPosition < 0 ? -1 : Math.min(unsyncedPosition, startPosition);
+        } else if (packImport.getNewCount() == eventCount && bytes.length <= packImport.getWeight()) {
+            cachePack(startPosition, new EncodedPack(bytes, room.getLength(), false));
+        }
+        chargeForks(link, ownForkCount, packImport.getForkTipCount());
+        long cost = packImport.takeCost();
+        costSinceRefresh += cost;
+        lastDeliverer = connection;
+        if (packImport.getNewCount() < eventCount) {
+            connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
+        }
+        return cost;
+    }
+
+    void awaitParents(PushBuffer buffer) {
+        waitingPushBuffers.add(buffer);
+    }
+
+    @Nullable
+    EncodedPack findPack(int startPosition) {
+        return replicator.getPackCache().get(room.getNumber(), startPosition);
+    }
+
+    void cachePack(int startPosition, EncodedPack pack) {
+        replicator.getPackCache().put(room.getNumber(), startPosition, pack);
+    }
+
+    InboundStream openStream(RoomLink link, Connection connection, byte @Nullable [] resumedPrefix) {
+        InboundStream stream = replicator.getStreams().openStream(this, link, connection, resumedPrefix);
+        inboundStreams.add(stream);
+        return stream;
+    }
+
+    void closeStream(InboundStream stream) {
+        inboundStreams.remove(stream);
+        replicator.getStreams().removeStream(stream);
+        byte[] prefix = stream.close();
+        if (prefix != null && prefix.length <= Replicator.MAX_RESUMED_BYTES) {
+            partialPack = prefix;
+        }
+    }
+
+    byte @Nullable [] takePartialPack() {
+        byte[] prefix = partialPack;
+        partialPack = null;
+        return prefix;
+    }
+
+    void recordChunk(PackChunk chunk) {
+        repair.recordChunk(chunk, getNow());
+    }
+
+    /** Returns whether a stream has not yet caught up. */
+    boolean isReceiving() {
+        return inboundStreams.stream().anyMatch(stream -> !stream.isCaughtUp());
+    }
+
+    boolean hasQueuedPacks() {
+        for (InboundStream stream : inboundStreams) {
+            if (stream.hasWork() && !stream.connection.isThrottled()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void addSendingLink(RoomLink link) {
+        sendingLinks.add(link);
+    }
+
+    void removeSendingLink(RoomLink link) {
+        sendingLinks.remove(link);
+    }
+
+    private boolean needsMerge(PackImport packImport) {
+        Chains chains = room.getChains();
+        if (packImport.getNewCount() == 0
+                || chains.getBranchCount() == chains.getOrigins().size()
+                || !recovery.isDone()
+                || !isJoined()) {
+            return false;
+        }
+        return packImport.getForkTipCount() > 0
+                || chains.getTips().stream().map(Branch::getOrigin).distinct().count()
+                        < chains.getTips().size();
+    }
+
+    private void chargeForks(RoomLink link, int ownForkCount, int forkTipCount) {
+        if (ownForkCount > 0) {
+            link.getBudget().recordOwnForks(getNow(), ownForkCount);
+        }
+        if (forkTipCount > 0) {
+            link.getBudget().recordForkTips(getNow(), forkTipCount);
+        }
+        if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
+            link.suspend();
+        }
+    }
+
+    private void refreshRights() {
+        long startWorkCount = room.getWorkCount();
+        boolean firstRefresh = rights.getVersion() < 0;
+        boolean wasJoined = isJoined();
+        if (rights.refresh()) {
+            members = rights.getJoinedServers().stream()
+                    .filter(name -> !name.equals(context.getServerName()))
+                    .map(replicator.getPeers().getDirectory()::getPeer)
+                    .toList();
+            wakeSoon();
+        }
+        if (wasJoined != isJoined() && !firstRefresh) {
+            replicator.notifyJoinChanged(this);
+        }
+        checkedLength = room.getLength();
+        costSinceRefresh = 0;
+        lastRefreshCost = room.getWorkCount() - startWorkCount;
+        if (lastDeliverer != null) {
+            lastDeliverer.chargeInbound(lastRefreshCost);
+            lastDeliverer = null;
+        }
+    }
+
+    /** Ends the wait for this server's own chain, unless the room is still being fetched from its start. */
+    private void expireRecovery() {
+        if (replicator.isRestoring(this) && (room.getLength() == 0 || isReceiving())) {
+            scheduler.schedule(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
+        } else {
+            finishRecovery();
+        }
+    }
+
+    private void update() {
+        long now = getNow();
+        if (room.getLength() == 0 && replicator.discardIfUnused(this)) {
+            List.copyOf(links.values()).forEach(RoomLink::closeStreams);
+            return;
+        }
+        for (Peer member : members) {
+            if (member.isConnected()) {
+                getLink(member);
+            }
+        }
+        long nextMillis = Math.min(now + IDLE_INTERVAL_MILLIS, dissemination.update(now));
+        List<RoomLink> currentLinks = List.copyOf(links.values());
+        nextMillis = Math.min(nextMillis, repair.update(currentLinks, now));
+        for (RoomLink link : currentLinks) {
+            nextMillis = Math.min(nextMillis, link.update(now));
+        }
+        alarm.wakeAt(Math.max(nextMillis, now + 1));
+    }
+}

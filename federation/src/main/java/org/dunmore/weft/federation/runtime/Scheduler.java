@@ -1,0 +1,86 @@
+package org.dunmore.weft.federation.runtime;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.random.RandomGenerator;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.TimeSource;
+
+/** The time, timers and pending effects of one node. */
+public final class Scheduler {
+    /** A time that never comes, and to which a delay can be added without overflow. */
+    public static final long NEVER = Long.MAX_VALUE / 2;
+
+    /** A time before any other, from which a time can be subtracted without overflow. */
+    public static final long DISTANT_PAST = Long.MIN_VALUE / 2;
+
+    private record Timer(long dueMillis, long order, Runnable action) {}
+
+    private final TimeSource time;
+    private final RandomGenerator random;
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) ->
+            a.dueMillis != b.dueMillis ? Long.compare(a.dueMillis, b.dueMillis) : Long.compare(a.order, b.order));
+    private final ArrayDeque<Runnable> syncActions = new ArrayDeque<>();
+    private List<Effect> effects = new ArrayList<>();
+    private long timerCount;
+    private long requestedSyncCount;
+    private long completedSyncCount;
+
+    public Scheduler(TimeSource time, RandomGenerator random) {
+        this.time = time;
+        this.random = random;
+    }
+
+    public long getNow() {
+        return time.getMonotonicMillis();
+    }
+
+    public long getWallMillis() {
+        return time.getWallMillis();
+    }
+
+    /** Returns a uniform random number from 0 up to but excluding {@code bound}. */
+    public int drawRandom(int bound) {
+        return random.nextInt(bound);
+    }
+
+    public void schedule(long dueMillis, Runnable action) {
+        timers.add(new Timer(dueMillis, timerCount++, action));
+    }
+
+    /** Runs the timers that are due, and those that they schedule for now. */
+    public void runDueTimers() {
+        long now = getNow();
+        while (!timers.isEmpty() && timers.element().dueMillis <= now) {
+            timers.remove().action.run();
+        }
+    }
+
+    public long getNextDueMillis() {
+        return timers.isEmpty() ? NEVER : timers.element().dueMillis;
+    }
+
+    public void emit(Effect effect) {
+        effects.add(effect);
+    }
+
+    public List<Effect> drainEffects() {
+        List<Effect> drained = effects;
+        effects = new ArrayList<>();
+        return drained;
+    }
+
+    /** Runs {@code action} once all writes so far are durable. */
+    public void runAfterSync(Runnable action) {
+        syncActions.add(action);
+        emit(new Effect.Sync(++requestedSyncCount));
+    }
+
+    public void completeSync(long token) {
+        for (; completedSyncCount < token; completedSyncCount++) {
+            syncActions.remove().run();
+        }
+    }
+}

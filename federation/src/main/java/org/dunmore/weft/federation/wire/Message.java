@@ -1,0 +1,137 @@
+package org.dunmore.weft.federation.wire;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.jspecify.annotations.Nullable;
+
+/** One frame between two servers. docs/protocol.md defines each; {@link MessageCodec} holds the encodings. */
+public sealed interface Message {
+    /** A message about one room. */
+    sealed interface RoomMessage extends Message {
+        RoomId roomId();
+    }
+
+    /** Asks for an immediate {@link Pong}. */
+    record Ping() implements Message {}
+
+    /** Shows that the sender is alive. The only message that needs no response. */
+    record Pong() implements Message {}
+
+    /** The XOR of the hashes of the sender's directory records. A difference is answered by a summary. */
+    record DirectoryDigest(long digest) implements Message {}
+
+    /** The hashes of the sender's directory records. Answered by the records that it lacks. */
+    record DirectorySummary(List<Long> hashes) implements Message {
+        public static final int MAX_HASHES = 32_768;
+    }
+
+    /** Encoded descriptors and revocations. */
+    record DirectoryRecords(List<byte[]> records) implements Message {
+        public static final int MAX_RECORDS = 128;
+        public static final int MAX_RECORD_BYTES = 4000;
+    }
+
+    /** How closely the sender asks to be linked in a room. The link's mode is the higher of the two sides' requests. */
+    record Link(RoomId roomId, LinkMode mode) implements RoomMessage {}
+
+    /** Link modes in ascending order. */
+    enum LinkMode {
+        /** Both sides announce their tips rarely. */
+        NONE,
+        /** Both sides announce their tips promptly. */
+        LAZY,
+        /** Both sides subscribe to each other. */
+        EAGER
+    }
+
+    /** Some or all of the sender's tips. */
+    record Announce(RoomId roomId, List<EventId> tips) implements RoomMessage {
+        public static final int MAX_TIPS = 256;
+    }
+
+    /** The members that the sender reaches other than through the receiver, as 32-bit name hashes. */
+    record Presence(RoomId roomId, List<Integer> memberHashes) implements RoomMessage {
+        public static final int MAX_MEMBERS = 8192;
+    }
+
+    /**
+     * Opens a stream of the events that {@code heads} do not cover, and replaces any earlier stream of the room.
+     *
+     * @param follow whether the stream stays open for new events
+     * @param joiningUser a user of the sender who is about to join; empty if the sender is a member
+     */
+    record Subscribe(
+            RoomId roomId,
+            int streamId,
+            boolean follow,
+            String joiningUser,
+            List<Head> heads,
+            @Nullable ResumePoint resumePoint)
+            implements RoomMessage {}
+
+    /** The first {@code length} bytes of a pack of {@code eventCount} events that the subscriber already has. */
+    record ResumePoint(int eventCount, int length, byte[] digest) {}
+
+    record Unsubscribe(RoomId roomId) implements RoomMessage {}
+
+    /**
+     * A part of a pack.
+     *
+     * @param backlogCount the events that wait in the stream after this pack
+     */
+    record PackChunk(int streamId, int backlogCount, int packLength, int offset, byte[] bytes) implements Message {
+        /** Fits one TLS record, and takes half a second at 256 kbit/s. */
+        public static final int MAX_BYTES = 16_000;
+    }
+
+    record StreamStatus(int streamId, Status status) implements Message {}
+
+    /** Every status but {@link #CAUGHT_UP} on a following stream ends the stream. */
+    enum Status {
+        CAUGHT_UP,
+        /** A head contradicts the sender's chain, so the subscriber must locate the fork. */
+        DIVERGED,
+        FORBIDDEN,
+        UNKNOWN_ROOM
+    }
+
+    /** A pack of the sender's own events, outside any stream. */
+    record Push(RoomId roomId, byte[] pack) implements RoomMessage {}
+
+    record HeadsRequest(RoomId roomId) implements RoomMessage {}
+
+    record Heads(RoomId roomId, List<Head> heads) implements RoomMessage {}
+
+    /** Answers a message about a room of which the sender holds nothing. */
+    record UnknownRoom(RoomId roomId) implements RoomMessage {}
+
+    /** An event that the receiver once signed, which shows a server with an empty disk that the room is its own. */
+    record RoomProof(RoomId roomId, byte[] certificate, byte[] encodedEvent, byte[] content, byte[] signature)
+            implements RoomMessage {}
+
+    /** Asks the receiver to fetch an event from the sender, which need not be a member. */
+    record Offer(RoomId roomId, EventId eventId) implements RoomMessage {}
+
+    /** Tells a user's server of an invite, or of its end. The last element of {@code strippedState} is that event. */
+    record Invite(RoomId roomId, EventId eventId, List<EventBody> strippedState) implements RoomMessage {
+        public static final int MAX_STATE_EVENTS = 12;
+        public static final int MAX_CONTENT_BYTES = 4096;
+    }
+
+    /** Answers an {@link Offer} or {@link Invite}. {@code settled} means that it need not be repeated. */
+    record Receipt(RoomId roomId, EventId eventId, boolean settled) implements RoomMessage {}
+
+    /** Asks how many servers behind an eager link hold an event. Answered by a {@link Response} with a varint. */
+    record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
+
+    /** An opaque request of the client API. */
+    record Query(int requestId, byte[] payload) implements Message {
+        public static final int MAX_BYTES = 4096;
+    }
+
+    record Response(int requestId, byte[] payload) implements Message {
+        public static final int MAX_BYTES = 256 * 1024;
+    }
+}

@@ -1,0 +1,217 @@
+package org.dunmore.weft.federation.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.DirectorySummary;
+import org.dunmore.weft.federation.wire.Message.Heads;
+import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.HoldersQuery;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.Link;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.Ping;
+import org.dunmore.weft.federation.wire.Message.Pong;
+import org.dunmore.weft.federation.wire.Message.Presence;
+import org.dunmore.weft.federation.wire.Message.Push;
+import org.dunmore.weft.federation.wire.Message.Query;
+import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.Response;
+import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.UnknownRoom;
+import org.dunmore.weft.federation.wire.Message.Unsubscribe;
+
+/** The encoding of a {@link Message}: a type byte, the room ID if it has one, then its fields. */
+public final class MessageCodec {
+    private static final int MAX_ENCODED_EVENT_BYTES = 4096;
+
+    private MessageCodec() {}
+
+    public static byte[] encode(Message message) {
+        ByteWriter out = new ByteWriter(message instanceof PackChunk chunk ? chunk.bytes().length + 20 : 64);
+        switch (message) {
+            case Ping _ -> out.writeByte(1);
+            case Pong _ -> out.writeByte(2);
+            case DirectoryDigest m -> out.writeByte(3).writeLong(m.digest());
+            case DirectorySummary m -> out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
+            case DirectoryRecords m -> out.writeByte(5).writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
+            case PackChunk m ->
+                out.writeByte(6)
+                        .writeVarint(m.streamId())
+                        .writeVarint(m.backlogCount())
+                        .writeVarint(m.packLength())
+                        .writeVarint(m.offset())
+                        .writeSizedBytes(m.bytes());
+            case StreamStatus m -> writeEnum(m.status(), out.writeByte(7).writeVarint(m.streamId()));
+            case Query m -> out.writeByte(8).writeVarint(m.requestId()).writeSizedBytes(m.payload());
+            case Response m -> out.writeByte(9).writeVarint(m.requestId()).writeSizedBytes(m.payload());
+            case Link m -> writeEnum(m.mode(), writeHeader(16, m, out));
+            case Announce m -> writeHeader(17, m, out).writeList(m.tips(), EventId::write);
+            case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
+            case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
+            case Unsubscribe m -> writeHeader(20, m, out);
+            case Push m -> writeHeader(21, m, out).writeSizedBytes(m.pack());
+            case HeadsRequest m -> writeHeader(22, m, out);
+            case Heads m -> writeHeader(23, m, out).writeList(m.heads(), Head::write);
+            case UnknownRoom m -> writeHeader(24, m, out);
+            case RoomProof m ->
+                writeHeader(25, m, out)
+                        .writeSizedBytes(m.certificate())
+                        .writeSizedBytes(m.encodedEvent())
+                        .writeSizedBytes(m.content())
+                        .writeBytes(m.signature());
+            case Offer m -> m.eventId().write(writeHeader(26, m, out));
+            case Invite m ->
+                writeHeader(27, m, out)
+                        .writeBytes(m.eventId().toBytes())
+                        .writeList(m.strippedState(), MessageCodec::writeStrippedEvent);
+            case Receipt m ->
+                writeHeader(28, m, out).writeBytes(m.eventId().toBytes()).writeBoolean(m.settled());
+            case HoldersQuery m ->
+                writeHeader(29, m, out)
+                        .writeVarint(m.requestId())
+                        .writeBytes(m.eventId().toBytes())
+                        .writeVarint(m.timeoutMillis());
+        }
+        return out.toByteArray();
+    }
+
+    /** Throws {@link MalformedDataException} unless {@code frame} is exactly one message within the limits. */
+    public static Message decode(byte[] frame) {
+        ByteReader in = new ByteReader(frame);
+        int type = in.readByte();
+        Message message = switch (type) {
+            case 1 -> new Ping();
+            case 2 -> new Pong();
+            case 3 -> new DirectoryDigest(in.readLong());
+            case 4 ->
+                new DirectorySummary(in.readList(DirectorySummary.MAX_HASHES, "hash count", ByteReader::readLong));
+            case 5 ->
+                new DirectoryRecords(in.readList(
+                        DirectoryRecords.MAX_RECORDS,
+                        "record count",
+                        r -> r.readSizedBytes(DirectoryRecords.MAX_RECORD_BYTES, "record length")));
+            case 6 ->
+                new PackChunk(
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readVarint(PackCodec.MAX_BYTES, "pack length"),
+                        in.readVarint(PackCodec.MAX_BYTES, "offset"),
+                        in.readSizedBytes(PackChunk.MAX_BYTES, "chunk length"));
+            case 7 -> new StreamStatus(in.readVarint(), readEnum(Status.values(), in));
+            case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
+            case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));
+            default -> readRoomMessage(type, RoomId.read(in), in);
+        };
+        in.requireEnd();
+        return message;
+    }
+
+    private static RoomMessage readRoomMessage(int type, RoomId roomId, ByteReader in) {
+        return switch (type) {
+            case 16 -> new Link(roomId, readEnum(LinkMode.values(), in));
+            case 17 -> new Announce(roomId, in.readList(Announce.MAX_TIPS, "tip count", EventId::read));
+            case 18 -> new Presence(roomId, in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
+            case 19 -> readSubscribe(roomId, in);
+            case 20 -> new Unsubscribe(roomId);
+            case 21 -> new Push(roomId, in.readSizedBytes(Protocol.MAX_FRAME_BYTES, "pack length"));
+            case 22 -> new HeadsRequest(roomId);
+            case 23 -> new Heads(roomId, readHeads(in));
+            case 24 -> new UnknownRoom(roomId);
+            case 25 ->
+                new RoomProof(
+                        roomId,
+                        in.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"),
+                        in.readSizedBytes(MAX_ENCODED_EVENT_BYTES, "event length"),
+                        in.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "content length"),
+                        in.readBytes(Ed25519.SIGNATURE_BYTES));
+            case 26 -> new Offer(roomId, EventId.read(in));
+            case 27 ->
+                new Invite(
+                        roomId,
+                        EventId.read(in),
+                        in.readList(Invite.MAX_STATE_EVENTS, "stripped event count", MessageCodec::readStrippedEvent));
+            case 28 -> new Receipt(roomId, EventId.read(in), in.readBoolean());
+            case 29 -> new HoldersQuery(roomId, in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
+            default -> throw new MalformedDataException("unknown message type " + type);
+        };
+    }
+
+    private static ByteWriter writeHeader(int type, RoomMessage message, ByteWriter out) {
+        message.roomId().write(out.writeByte(type));
+        return out;
+    }
+
+    private static void writeSubscribe(Subscribe message, ByteWriter out) {
+        out.writeVarint(message.streamId()).writeBoolean(message.follow()).writeString(message.joiningUser());
+        out.writeList(message.heads(), Head::write);
+        ResumePoint point = message.resumePoint();
+        out.writeBoolean(point != null);
+        if (point != null) {
+            out.writeVarint(point.eventCount()).writeVarint(point.length()).writeBytes(point.digest());
+        }
+    }
+
+    private static Subscribe readSubscribe(RoomId roomId, ByteReader in) {
+        return new Subscribe(
+                roomId,
+                in.readVarint(),
+                in.readBoolean(),
+                in.readString(Identifiers.MAX_BYTES, "user ID length"),
+                readHeads(in),
+                in.readBoolean()
+                        ? new ResumePoint(
+                                in.readVarint(Pack.MAX_EVENTS, "event count"),
+                                in.readVarint(PackCodec.MAX_BYTES, "resume offset"),
+                                in.readBytes(Sha256.BYTES))
+                        : null);
+    }
+
+    private static List<Head> readHeads(ByteReader in) {
+        return in.readList(Head.MAX_COUNT, "head count", Head::read);
+    }
+
+    private static void writeStrippedEvent(EventBody body, ByteWriter out) {
+        out.writeString(body.sender()).writeString(body.type()).writeString(requireNonNull(body.stateKey()));
+        out.writeSizedBytes(body.content());
+    }
+
+    private static EventBody readStrippedEvent(ByteReader in) {
+        return new EventBody(
+                in.readString(Identifiers.MAX_BYTES, "sender length"),
+                in.readString(Identifiers.MAX_BYTES, "type length"),
+                in.readString(Identifiers.MAX_BYTES, "state key length"),
+                in.readSizedBytes(Invite.MAX_CONTENT_BYTES, "content length"));
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The wire format fixes the order of these constants.
+    private static void writeEnum(Enum<?> value, ByteWriter out) {
+        out.writeVarint(value.ordinal());
+    }
+
+    private static <E extends Enum<E>> E readEnum(E[] values, ByteReader in) {
+        return values[in.readVarint(values.length - 1, "enumeration value")];
+    }
+}

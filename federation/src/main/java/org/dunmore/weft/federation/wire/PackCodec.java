@@ -1,0 +1,323 @@
+package org.dunmore.weft.federation.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Pack;
+
+/** The columnar encoding of a {@link Pack} (docs/protocol.md). */
+public final class PackCodec {
+    /** The limit on an encoded pack, and on the sum of its uncompressed columns. */
+    public static final int MAX_BYTES = Pack.MAX_WEIGHT + 1024;
+
+    private static final Compression COMPRESSION = new Compression(3, 192);
+
+    // Content forms 1 and 2 leave out the JSON around the text of a plain message.
+    private static final byte[][] CONTENT_PREFIXES = {
+        new byte[0], "{\"msgtype\":\"m.text\",\"body\":\"".getBytes(UTF_8), "{\"body\":\"".getBytes(UTF_8)
+    };
+    private static final byte[][] CONTENT_SUFFIXES = {
+        new byte[0], "\"}".getBytes(UTF_8), "\",\"msgtype\":\"m.text\"}".getBytes(UTF_8)
+    };
+
+    // Bits of an entry's flags. The content form is in the two lowest bits.
+    private static final int FORM_MASK = 3;
+    private static final int HAS_TYPE = 4;
+    private static final int HAS_STATE_KEY = 8;
+    private static final int HAS_SIGNATURE = 16;
+    private static final int HAS_SEQUENCE = 32;
+
+    // Columns. Each is one block, so that zstd fits its entropy tables to one kind of value.
+    private static final int BINARY = 0;
+    private static final int STRINGS = 1;
+    private static final int FLAGS = 2;
+    private static final int AUTHORS = 3;
+    private static final int TIMESTAMPS = 4;
+    private static final int LINKS = 5;
+    private static final int LENGTHS = 6;
+    private static final int CONTENTS = 7;
+    private static final int COLUMN_COUNT = 8;
+
+    private PackCodec() {}
+
+    public static byte[] encode(Pack pack) {
+        return new Encoder(pack).encodePack();
+    }
+
+    /** Throws {@link MalformedDataException} unless {@code bytes} is a pack within the limits. */
+    public static Pack decode(byte[] bytes) {
+        return new Decoder(bytes).decodePack();
+    }
+
+    /** Returns the event count from the first bytes of an encoded pack. */
+    public static int readEventCount(byte[] prefix) {
+        return new ByteReader(prefix).readVarint(Pack.MAX_EVENTS, "event count");
+    }
+
+    /** An origin in a pack, with its latest entry, which is the default {@code previous} of its next one. */
+    private static final class OriginState {
+        final ServerKey key;
+        final int index;
+        int lastReference = -1;
+        int lastSequence;
+
+        OriginState(ServerKey key, int index) {
+            this.key = key;
+            this.index = index;
+        }
+    }
+
+    private record Author(OriginState origin, String sender, int index) {}
+
+    private static final class Encoder {
+        private final Pack pack;
+        private final ByteWriter[] columns = new ByteWriter[COLUMN_COUNT];
+        private final Map<ServerKey, OriginState> origins = new HashMap<>();
+        private final Map<String, Author> latestAuthors = new HashMap<>();
+        private final int[] distances = new int[Event.MAX_PARENTS + 1];
+        private int authorCount;
+        private long lastTimestamp;
+
+        Encoder(Pack pack) {
+            this.pack = pack;
+            Arrays.setAll(
+                    columns, column -> new ByteWriter(32 + pack.entries().size() * (column == CONTENTS ? 96 : 2)));
+        }
+
+        byte[] encodePack() {
+            columns[BINARY].writeList(pack.externalIds(), EventId::write);
+            columns[BINARY].writeList(pack.certificates(), (encoded, writer) -> writer.writeSizedBytes(encoded));
+            int reference = pack.externalIds().size();
+            for (Pack.Entry entry : pack.entries()) {
+                encodeEntry(entry, reference++);
+            }
+            ByteWriter output = new ByteWriter(columns[BINARY].size() + columns[CONTENTS].size() + 64);
+            output.writeVarint(pack.entries().size());
+            for (ByteWriter column : columns) {
+                COMPRESSION.writeBlock(column.getBuffer(), 0, column.size(), output);
+            }
+            return output.toByteArray();
+        }
+
+        private void encodeEntry(Pack.Entry entry, int reference) {
+            EventBody body = entry.body();
+            OriginState origin = encodeAuthor(entry.origin(), body.sender());
+            int flags = encodeContent(body.content()) | encodeLinks(entry, origin, reference);
+            if (!body.type().equals(EventTypes.MESSAGE)) {
+                flags |= HAS_TYPE;
+                columns[STRINGS].writeString(body.type());
+            }
+            String stateKey = body.stateKey();
+            if (stateKey != null) {
+                flags |= HAS_STATE_KEY;
+                columns[STRINGS].writeString(stateKey);
+            }
+            byte[] signature = entry.signature();
+            if (signature != null) {
+                flags |= HAS_SIGNATURE;
+                columns[BINARY].writeBytes(signature);
+            }
+            columns[FLAGS].writeByte(flags);
+            columns[TIMESTAMPS].writeSignedVarint(entry.timestamp() - lastTimestamp);
+            lastTimestamp = entry.timestamp();
+        }
+
+        private OriginState encodeAuthor(ServerKey key, String sender) {
+            Author author = latestAuthors.get(sender);
+            if (author != null && author.origin.key.equals(key)) {
+                columns[AUTHORS].writeVarint(author.index + 1);
+                return author.origin;
+            }
+            columns[AUTHORS].writeVarint(0);
+            OriginState origin = origins.get(key);
+            columns[AUTHORS].writeVarint(origin == null ? 0 : origin.index + 1);
+            if (origin == null) {
+                origin = new OriginState(key, origins.size());
+                origins.put(key, origin);
+                key.write(columns[BINARY]);
+            }
+            columns[STRINGS].writeString(sender);
+            latestAuthors.put(sender, new Author(origin, sender, authorCount++));
+            return origin;
+        }
+
+        private int encodeLinks(Pack.Entry entry, OriginState origin, int reference) {
+            int[] references = entry.references();
+            int firstParent = entry.sequence() > 1 ? 1 : 0;
+            boolean implicit = firstParent == 1
+                    && references[0] == origin.lastReference
+                    && entry.sequence() == origin.lastSequence + 1;
+            ByteWriter links = columns[LINKS];
+            if (!implicit) {
+                links.writeVarint(entry.sequence());
+                if (firstParent == 1) {
+                    links.writeVarint(references[0]);
+                }
+            }
+            origin.lastReference = reference;
+            origin.lastSequence = entry.sequence();
+
+            int parentCount = references.length - firstParent;
+            int[] sorted = parentCount <= distances.length ? distances : new int[parentCount];
+            for (int i = 0; i < parentCount; i++) {
+                sorted[i] = reference - references[firstParent + i];
+            }
+            Arrays.sort(sorted, 0, parentCount);
+            links.writeVarint(parentCount);
+            for (int i = 0; i < parentCount; i++) {
+                links.writeVarint(sorted[i] - (i == 0 ? 0 : sorted[i - 1]) - 1);
+            }
+            return implicit ? 0 : HAS_SEQUENCE;
+        }
+
+        private int encodeContent(byte[] content) {
+            int form = CONTENT_PREFIXES.length - 1;
+            while (!matchesForm(content, form)) {
+                form--;
+            }
+            int length = content.length - CONTENT_PREFIXES[form].length - CONTENT_SUFFIXES[form].length;
+            columns[LENGTHS].writeVarint(length);
+            columns[CONTENTS].writeBytes(content, CONTENT_PREFIXES[form].length, length);
+            return form;
+        }
+
+        private static boolean matchesForm(byte[] content, int form) {
+            byte[] prefix = CONTENT_PREFIXES[form];
+            byte[] suffix = CONTENT_SUFFIXES[form];
+            return content.length >= prefix.length + suffix.length
+                    && Arrays.equals(content, 0, prefix.length, prefix, 0, prefix.length)
+                    && Arrays.equals(content, content.length - suffix.length, content.length, suffix, 0, suffix.length);
+        }
+    }
+
+    private static final class Decoder {
+        private final int eventCount;
+        private final ByteReader[] columns = new ByteReader[COLUMN_COUNT];
+        private final List<OriginState> origins = new ArrayList<>();
+        private final List<Author> authors = new ArrayList<>();
+        private long lastTimestamp;
+
+        Decoder(byte[] bytes) {
+            ByteReader input = new ByteReader(bytes);
+            eventCount = input.readVarint(Pack.MAX_EVENTS, "event count");
+            if (eventCount == 0) {
+                throw new MalformedDataException("pack has no events");
+            }
+            int remainingBytes = MAX_BYTES;
+            for (int column = 0; column < COLUMN_COUNT; column++) {
+                columns[column] = new ByteReader(Compression.readBlock(input, remainingBytes));
+                remainingBytes -= columns[column].getRemaining();
+            }
+            input.requireEnd();
+        }
+
+        Pack decodePack() {
+            List<EventId> externalIds =
+                    columns[BINARY].readList(eventCount * (Event.MAX_PARENTS + 1), "external ID count", EventId::read);
+            List<byte[]> certificates = columns[BINARY].readList(
+                    eventCount,
+                    "certificate count",
+                    reader -> reader.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"));
+            List<Pack.Entry> entries = new ArrayList<>(eventCount);
+            int weight = 0;
+            for (int index = 0; index < eventCount; index++) {
+                Pack.Entry entry = decodeEntry(externalIds.size() + index);
+                entries.add(entry);
+                weight += entry.getWeight();
+                if (weight > Pack.MAX_WEIGHT) {
+                    throw new MalformedDataException("pack weight exceeds " + Pack.MAX_WEIGHT);
+                }
+            }
+            for (ByteReader column : columns) {
+                column.requireEnd();
+            }
+            return new Pack(externalIds, entries, certificates);
+        }
+
+        private Pack.Entry decodeEntry(int reference) {
+            int flags = columns[FLAGS].readVarint(2 * HAS_SEQUENCE - 1, "entry flags");
+            Author author = decodeAuthor();
+            OriginState origin = author.origin;
+            int sequence = origin.lastSequence + 1;
+            int previous = origin.lastReference;
+            if ((flags & HAS_SEQUENCE) != 0) {
+                sequence = columns[LINKS].readVarint();
+                previous = sequence > 1 ? columns[LINKS].readVarint(reference - 1, "previous reference") : -1;
+            }
+            if (sequence < 1) {
+                throw new MalformedDataException("sequence is outside 1 to 2^31 - 1");
+            }
+            origin.lastReference = reference;
+            origin.lastSequence = sequence;
+            int[] references = decodeReferences(previous, reference);
+            String type = (flags & HAS_TYPE) != 0 ? readIdentifier("type length") : EventTypes.MESSAGE;
+            String stateKey = (flags & HAS_STATE_KEY) != 0 ? readIdentifier("state key length") : null;
+            byte[] signature = (flags & HAS_SIGNATURE) != 0 ? columns[BINARY].readBytes(Ed25519.SIGNATURE_BYTES) : null;
+            lastTimestamp += columns[TIMESTAMPS].readSignedVarlong();
+            EventBody body = new EventBody(author.sender, type, stateKey, decodeContent(flags & FORM_MASK));
+            return new Pack.Entry(origin.key, sequence, references, lastTimestamp, body, signature);
+        }
+
+        private Author decodeAuthor() {
+            int authorNumber = columns[AUTHORS].readVarint(authors.size(), "author number");
+            if (authorNumber > 0) {
+                return authors.get(authorNumber - 1);
+            }
+            int originNumber = columns[AUTHORS].readVarint(origins.size(), "origin number");
+            if (originNumber == 0) {
+                origins.add(new OriginState(ServerKey.read(columns[BINARY]), origins.size()));
+            }
+            OriginState origin = originNumber == 0 ? origins.getLast() : origins.get(originNumber - 1);
+            authors.add(new Author(origin, readIdentifier("sender length"), authors.size()));
+            return authors.getLast();
+        }
+
+        private int[] decodeReferences(int previous, int reference) {
+            int firstParent = previous >= 0 ? 1 : 0;
+            int[] references = new int[firstParent + columns[LINKS].readVarint(Event.MAX_PARENTS, "parent count")];
+            if (firstParent == 1) {
+                references[0] = previous;
+            }
+            int parent = reference;
+            for (int i = firstParent; i < references.length; i++) {
+                parent -= 1 + columns[LINKS].readVarint(parent - 1, "parent distance");
+                references[i] = parent;
+            }
+            return references;
+        }
+
+        private byte[] decodeContent(int form) {
+            if (form >= CONTENT_PREFIXES.length) {
+                throw new MalformedDataException("unknown content form " + form);
+            }
+            byte[] prefix = CONTENT_PREFIXES[form];
+            byte[] suffix = CONTENT_SUFFIXES[form];
+            int length = columns[LENGTHS].readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
+            int offset = columns[CONTENTS].skip(length);
+            byte[] content = Arrays.copyOf(prefix, prefix.length + length + suffix.length);
+            System.arraycopy(columns[CONTENTS].getBuffer(), offset, content, prefix.length, length);
+            System.arraycopy(suffix, 0, content, prefix.length + length, suffix.length);
+            return content;
+        }
+
+        private String readIdentifier(String fieldName) {
+            return columns[STRINGS].readString(Identifiers.MAX_BYTES, fieldName);
+        }
+    }
+}
