@@ -290,8 +290,8 @@ public final class Dialer {
 
     private void recordFailure(Dial dial) {
         Peer peer = dial.target.peer;
-        if (dial.phase != Phase.CONNECTED && !peer.isConnected() && peer.lastReachedMillis <= dial.startMillis
-                || dial.phase == Phase.SECURING && !peer.isConnected()) {
+        boolean outdated = dial.phase == Phase.CONNECTING && peer.lastReachedMillis > dial.startMillis;
+if (dial.phase != Phase.CONNECTED && !outdated && !peer.isConnected()) {
             peer.handshakeFailed |= dial.phase == Phase.SECURING;
             peer.recordFailure(scheduler.getWallMillis());
             if (peer.failureCount == 1) {
