@@ -25,7 +25,7 @@ import org.bouncycastle.asn1.x509.V3TBSCertificateGenerator;
 
 /** Signs certificates and revocations with the federation's root key. Equal arguments give equal bytes. */
 public final class CertificateAuthority {
-    private static final AlgorithmIdentifier ED25519 = new AlgorithmIdentifier(new ASN1ObjectIdentifier("1.3.101.112"));
+    static final AlgorithmIdentifier ED25519 = new AlgorithmIdentifier(new ASN1ObjectIdentifier("1.3.101.112"));
     private static final X500Name ROOT_NAME = createName(BCStyle.O, "Weft");
 
     private final SigningKey root;
@@ -76,11 +76,11 @@ public final class CertificateAuthority {
         return encode(new DERSequence(new ASN1Encodable[] {signedPart, ED25519, signature}));
     }
 
-    private static X500Name createName(ASN1ObjectIdentifier attribute, String value) {
+    static X500Name createName(ASN1ObjectIdentifier attribute, String value) {
         return new X500Name(new RDN[] {new RDN(attribute, new DERUTF8String(value))});
     }
 
-    private static byte[] encode(ASN1Encodable value) {
+    static byte[] encode(ASN1Encodable value) {
         try {
             return value.toASN1Primitive().getEncoded(ASN1Encoding.DER);
         } catch (IOException e) {

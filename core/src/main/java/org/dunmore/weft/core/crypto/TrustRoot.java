@@ -59,16 +59,12 @@ public final class TrustRoot {
             throw new MalformedDataException("certificate is not signed by the federation's root key " + key);
         }
         X509Certificate certificate = parseCertificate(der);
-        String subject = certificate.getSubjectX500Principal().getName();
-        if (!subject.startsWith(NAME_PREFIX) || !Identifiers.isServerName(subject.substring(NAME_PREFIX.length()))) {
-            throw new MalformedDataException("certificate subject is not a server name: " + subject);
-        }
         if (certificate.getSerialNumber().signum() <= 0
                 || certificate.getSerialNumber().bitLength() >= Integer.SIZE) {
             throw new MalformedDataException("certificate serial number is not between 1 and 2^31 - 1");
         }
         return new ServerCertificate(
-                subject.substring(NAME_PREFIX.length()),
+                parseServerName(certificate.getSubjectX500Principal().getName()),
                 getSubjectKey(certificate),
                 certificate.getSerialNumber().intValue(),
                 der);
@@ -101,6 +97,14 @@ public final class TrustRoot {
         }
         writer.writeByte(length & 0xFF).writeBytes(signedPart);
         return writer.writeBytes(SIGNATURE_HEADER).writeBytes(signature).toByteArray();
+    }
+
+    /** Returns the server name in a distinguished name in RFC 2253 format. */
+    static String parseServerName(String subject) {
+        if (!subject.startsWith(NAME_PREFIX) || !Identifiers.isServerName(subject.substring(NAME_PREFIX.length()))) {
+            throw new MalformedDataException("subject is not a server name: " + subject.replaceAll("[^ -~]", "?"));
+        }
+        return subject.substring(NAME_PREFIX.length());
     }
 
     private static ServerKey getSubjectKey(X509Certificate certificate) {

@@ -6,6 +6,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01),
+    DATA_OWNER(0x02),
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),

@@ -24,6 +24,14 @@ public final class AdminApi {
                 new RoomEndpoints(context.server().rooms(), context.setup().rootCertificate());
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
+        AccountEndpoints accounts = new AccountEndpoints(
+                context.clientApi().getAccounts(), context.clientApi().getRegistrationTokens());
+        api.addRoute("GET", "/users", _ -> accounts.listUsers());
+        api.addAsyncRoute("POST", "/users", accounts::createUser);
+        api.addAsyncRoute("POST", "/users/reset_password", accounts::resetPassword);
+        api.addRoute("POST", "/registration_tokens", accounts::createToken);
+        api.addRoute("POST", "/registration_tokens/delete", accounts::deleteToken);
+        api.addAsyncRoute("POST", "/checkpoints", _ -> new CheckpointEndpoint(context).createCheckpoint());
         api.router.add("GET", "/metrics", _ -> new Metrics(context).renderResponse());
         return api.router;
     }

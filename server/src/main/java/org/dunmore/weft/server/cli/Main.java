@@ -1,6 +1,9 @@
 package org.dunmore.weft.server.cli;
 
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.TextFiles;
 import org.dunmore.weft.server.storage.StorageException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,7 +15,17 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         version = "Weft 0.1.0",
-        subcommands = {ServerCommand.class})
+        subcommands = {
+            FederationCommand.class,
+            InitCommand.class,
+            ServerCommand.class,
+            UserCommand.class,
+            TokenCommand.class,
+            KeyCommand.class,
+            DataCommand.Backup.class,
+            DataCommand.Restore.class,
+            DataCommand.Verify.class
+        })
 public final class Main {
     private Main() {}
 
@@ -20,14 +33,21 @@ public final class Main {
         System.exit(createCommandLine().execute(arguments));
     }
 
+    /** Rethrows an exception that is a bug, so that its stack trace is printed. */
+    private static String describeFailure(Exception exception) throws Exception {
+        return switch (exception) {
+            case ConfigException _, StorageException _ -> String.valueOf(exception.getMessage());
+            case FileSystemException failure -> failure.getFile() + ": " + TextFiles.describeFailure(failure);
+            case IOException failure -> TextFiles.describeFailure(failure);
+            default -> throw exception;
+        };
+    }
+
     static CommandLine createCommandLine() {
         return new CommandLine(new Main())
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((exception, command, _) -> {
-                    if (!(exception instanceof ConfigException || exception instanceof StorageException)) {
-                        throw exception;
-                    }
-                    command.getErr().println("weft: " + exception.getMessage());
+                    command.getErr().println("weft: " + describeFailure(exception));
                     return 1;
                 });
     }

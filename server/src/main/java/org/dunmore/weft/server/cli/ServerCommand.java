@@ -6,9 +6,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "server", description = "Runs a server until it receives SIGTERM or SIGINT.")
+@SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 final class ServerCommand implements Runnable {
     @Mixin
-    ConfigOption config = new ConfigOption();
+    ConfigOption config;
 
     @Override
     public void run() {

@@ -18,7 +18,12 @@ public record ServerConfig(
 
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
     public static ServerConfig load(Path file) {
-        TomlTable root = TomlTable.read(file);
+        return parse(file, TextFiles.read(file, "configuration file"));
+    }
+
+    /** Validates {@code text} as the content of {@code file}. Throws {@link ConfigException}. */
+    public static ServerConfig parse(Path file, String text) {
+        TomlTable root = TomlTable.parse(file, text);
         ServerConfig config = new ServerConfig(
                 root.getPath("data_directory", "data"),
                 root.getPath("root_certificate_file", "root.crt"),
@@ -39,9 +44,11 @@ public record ServerConfig(
             String site,
             boolean metered,
             String dissemination) {
+        public static final String DEFAULT_LISTEN = "0.0.0.0:8448";
+
         private static Federation read(TomlTable table) {
             return new Federation(
-                    table.getListenAddress("listen", "0.0.0.0:8448"),
+                    table.getListenAddress("listen", DEFAULT_LISTEN),
                     table.getAddresses("addresses"),
                     table.getAddresses("seeds"),
                     table.getString("site", ""),
@@ -60,10 +67,12 @@ public record ServerConfig(
             Registration registration,
             boolean rateLimit,
             @Nullable ClientTls tls) {
+        public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
+
         private static Client read(TomlTable table) {
             boolean hasTls = table.has("tls_certificate_file") || table.has("tls_key_file");
             return new Client(
-                    table.getListenAddress("listen", "0.0.0.0:8008"),
+                    table.getListenAddress("listen", DEFAULT_LISTEN),
                     table.getEnum("registration", Registration.CLOSED),
                     table.getBoolean("rate_limit", true),
                     hasTls
@@ -86,6 +95,8 @@ public record ServerConfig(
 
     /** The {@code [admin]} table. */
     public record Admin(InetSocketAddress listen, Path tokenFile) {
+        public static final String DEFAULT_LISTEN = "127.0.0.1:8009";
+
         private static final Pattern TOKEN_PATTERN = Pattern.compile("[!-~]{16,}");
 
         /** Returns the bearer token of the admin API. */
@@ -100,7 +111,7 @@ public record ServerConfig(
 
         private static Admin read(TomlTable table) {
             return new Admin(
-                    table.getListenAddress("listen", "127.0.0.1:8009"), table.getPath("token_file", "admin.token"));
+                    table.getListenAddress("listen", DEFAULT_LISTEN), table.getPath("token_file", "admin.token"));
         }
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -38,6 +39,15 @@ public final class TextFiles {
         createFile(file, text, "rw-------");
     }
 
+    /** Fails before a command has created some of its files and would refuse to overwrite another. */
+    public static void requireAbsent(Path... paths) {
+        for (Path path : paths) {
+            if (Files.exists(path)) {
+                throw new ConfigException("cannot create " + path + ": it already exists");
+            }
+        }
+    }
+
     private static void createFile(Path file, String text, String permissions) {
         try {
             Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
@@ -48,12 +58,13 @@ public final class TextFiles {
         }
     }
 
-    private static String describeFailure(IOException failure) {
+    public static String describeFailure(IOException failure) {
         return switch (failure) {
             case NoSuchFileException _ -> "no such file";
             case AccessDeniedException _ -> "permission denied";
             case FileAlreadyExistsException _ -> "it already exists";
             case CharacterCodingException _ -> "it is not UTF-8 text";
+            case FileSystemException other when other.getReason() != null -> other.getReason();
             default -> String.valueOf(failure.getMessage());
         };
     }

@@ -30,9 +30,9 @@ final class TomlTable {
         this.values = values;
     }
 
-    static TomlTable read(Path file) {
+    static TomlTable parse(Path file, String text) {
         try {
-            return new TomlTable(file, "", new TomlMapper().readTree(TextFiles.read(file, "configuration file")));
+            return new TomlTable(file, "", new TomlMapper().readTree(text));
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();

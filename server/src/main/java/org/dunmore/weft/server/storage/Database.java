@@ -1,9 +1,10 @@
 package org.dunmore.weft.server.storage;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -28,7 +29,9 @@ import org.rocksdb.WriteOptions;
 
 /** The RocksDB database in a data directory. Thread-safe until closed. Failures are {@link StorageException}s. */
 public final class Database implements AutoCloseable {
-    static final int FORMAT_VERSION = 1;
+    public static final String CHECKPOINT_PREFIX = "checkpoint-";
+
+    private static final int FORMAT_VERSION = 1;
 
     // Native memory is at most MEMTABLE_BYTES x MAX_MEMTABLE_COUNT + BLOCK_CACHE_BYTES, plus indexes and filters.
     private static final int MEMTABLE_BYTES = 4 << 20;
@@ -45,23 +48,28 @@ public final class Database implements AutoCloseable {
     }
 
     private final Path directory;
-    private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES, 0);
-    private final BloomFilter filter = new BloomFilter(10);
-    private final Options options = createOptions();
+    private final LRUCache blockCache;
+    private final BloomFilter filter;
+    private final Options options;
     private final RocksDB rocks;
 
     /** Opens the database, or creates it. Fails if another process has it open. */
     public Database(Path directory) {
         this.directory = directory;
+        blockCache = new LRUCache(BLOCK_CACHE_BYTES, 0);
+        filter = new BloomFilter(10);
+        options = createOptions(
+                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
         try {
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            DataDirectories.createPrivateDirectory(directory);
+            requireUnlocked(directory);
             rocks = RocksDB.open(options, directory.toString());
+        } catch (ConfigException e) {
+            closeOptions();
+            throw e;
         } catch (IOException | RocksDBException e) {
             closeOptions();
-            if (String.valueOf(e.getMessage()).contains("LOCK:")) {
-                throw new ConfigException("data_directory " + directory + " is in use by a running server", e);
-            }
+
             throw new StorageException("cannot open data_directory " + directory, e);
         }
         try {
@@ -77,17 +85,39 @@ public final class Database implements AutoCloseable {
         return Files.exists(directory.resolve("CURRENT"));
     }
 
+    /** Throws {@link ConfigException} if another process has the database open, even a damaged one. */
+    public static void requireUnlocked(Path directory) throws IOException {
+        Path lockFile = directory.resolve("LOCK");
+        if (Files.exists(lockFile)) {
+            try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
+                if (channel.tryLock() == null) {
+                    throw new ConfigException("data_directory " + directory + " is in use; stop its server first");
+                }
+            }
+        }
+    }
+
     /** Returns the bytes that this process may still write to the file system of the data directory. */
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
     }
 
-    /** Creates a consistent copy in the new directory {@code target}, by hard links on the same file system. */
-    public void createCheckpoint(Path target) {
+    /**
+     * Creates a consistent copy, mostly of hard links, in a new subdirectory, and returns it. Deletes earlier ones, which
+     * an interrupted backup leaves behind.
+     */
+    public synchronized Path createCheckpoint() {
+        Path target = directory.resolve(CHECKPOINT_PREFIX + System.currentTimeMillis());
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+            for (Path entry : DataDirectories.listEntries(directory)) {
+                if (String.valueOf(entry.getFileName()).startsWith(CHECKPOINT_PREFIX)) {
+                    DataDirectories.deleteDirectory(entry);
+                }
+            }
             checkpoint.createCheckpoint(target.toString());
-        } catch (RocksDBException e) {
-            throw new StorageException("cannot copy " + directory + " to " + target, e);
+            return target;
+        } catch (IOException | RocksDBException e) {
+            throw new StorageException("cannot create " + target, e);
         }
     }
 
@@ -143,7 +173,7 @@ public final class Database implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         rocks.close();
         closeOptions();
     }
@@ -162,7 +192,7 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private Options createOptions() {
+    private static Options createOptions(BlockBasedTableConfig tableConfig) {
         Options result = new Options()
                 .setCreateIfMissing(true)
                 .setWriteBufferSize(MEMTABLE_BYTES)
@@ -184,8 +214,7 @@ public final class Database implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(3)
                 .setMaxLogFileSize(1 << 20);
-        return result.setTableFormatConfig(
-                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+        return result.setTableFormatConfig(tableConfig);
     }
 
     private void closeOptions() {

@@ -1,0 +1,45 @@
+package org.dunmore.weft.server.admin;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.RegistrationTokens;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+
+/** The operator's control of users and registration tokens. */
+record AccountEndpoints(Accounts accounts, RegistrationTokens tokens) {
+    private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
+
+    Response listUsers() {
+        return Response.json(Map.of("user_ids", accounts.listUserIds()));
+    }
+
+    CompletableFuture<Response> createUser(Request request) {
+        JsonFields body = JsonFields.parseBody(request);
+        return accounts.createUser(body.getString("username"), body.getString("password"))
+                .thenApply(userId -> Response.json(Map.of("user_id", userId)));
+    }
+
+    CompletableFuture<Response> resetPassword(Request request) {
+        JsonFields body = JsonFields.parseBody(request);
+        return accounts.resetPassword(body.getString("username"), body.getString("password"))
+                .thenApply(_ -> Response.EMPTY_OBJECT);
+    }
+
+    Response createToken(Request request) {
+        JsonFields body = JsonFields.parseOptionalBody(request);
+        long lifetimeMillis = TimeUnit.HOURS.toMillis(body.getCount("lifetime_hours", DEFAULT_TOKEN_HOURS));
+        return Response.json(Map.of("token", tokens.createToken(body.getCount("use_count", 1), lifetimeMillis)));
+    }
+
+    Response deleteToken(Request request) {
+        if (!tokens.deleteToken(JsonFields.parseBody(request).getString("token"))) {
+            throw MatrixException.notFound("no such registration token");
+        }
+        return Response.EMPTY_OBJECT;
+    }
+}

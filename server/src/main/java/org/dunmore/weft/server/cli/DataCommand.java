@@ -1,0 +1,126 @@
+package org.dunmore.weft.server.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.PemFiles;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.config.TextFiles;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.DataVerifier;
+import org.dunmore.weft.server.storage.Database;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The commands that copy or check a data directory. */
+@SuppressWarnings("NullAway.Init") // picocli assigns the fields.
+abstract class DataCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ConfigOption configOption;
+
+    @Override
+    public final Integer call() throws IOException {
+        spec.commandLine().getOut().println(execute(configOption.loadConfig()));
+        return 0;
+    }
+
+    /** Returns the message for the operator. */
+    abstract String execute(ServerConfig config) throws IOException;
+
+    private static String verifyDirectory(Path directory, ServerConfig config) {
+        TrustRoot trustRoot = PemFiles.readTrustRoot(config);
+        return DataVerifier.verifyDirectory(directory, PemFiles.readIdentity(config, trustRoot), trustRoot);
+    }
+
+    /** Returns a new directory beside {@code target}, so that {@code target} itself is never incomplete. */
+    private static Path createStagingDirectory(Path target) throws IOException {
+        Path absolute = target.toAbsolutePath().normalize();
+        Path parent = Files.createDirectories(requireNonNull(absolute.getParent()));
+        return Files.createTempDirectory(parent, absolute.getFileName() + ".partial-");
+    }
+
+    @Command(name = "verify", description = "Checks every checksum, hash, signature and verdict of a stopped server.")
+    static final class Verify extends DataCommand {
+        @Override
+        String execute(ServerConfig config) {
+            return "Verified " + verifyDirectory(config.dataDirectory(), config);
+        }
+    }
+
+    @Command(name = "backup", description = "Copies a running server's data to a new directory and verifies the copy.")
+    static final class Backup extends DataCommand {
+        @Parameters(paramLabel = "DIRECTORY")
+        Path target;
+
+        @Override
+        String execute(ServerConfig config) throws IOException {
+            TextFiles.requireAbsent(target);
+            Path staging = createStagingDirectory(target);
+            try {
+                copyCheckpoint(config, staging);
+                String content = verifyDirectory(staging, config);
+                DataDirectories.renameDirectory(staging, target);
+                return "Saved " + content + " in " + target;
+            } finally {
+                DataDirectories.deleteDirectory(staging);
+            }
+        }
+
+        private static void copyCheckpoint(ServerConfig config, Path staging) throws IOException {
+            String name = JsonClient.forAdminApi(config)
+                    .post("/checkpoints", Map.of())
+                    .path("name")
+                    .asString();
+            if (!name.matches(Database.CHECKPOINT_PREFIX + "[0-9]+")) {
+                throw new ConfigException("admin.listen is not the address of a Weft server");
+            }
+            Path checkpoint = config.dataDirectory().resolve(name);
+            try {
+                DataDirectories.copyFiles(checkpoint, staging);
+            } finally {
+                DataDirectories.deleteDirectory(checkpoint);
+            }
+        }
+    }
+
+    @Command(name = "restore", description = "Replaces a stopped server's data with a backup, and keeps the old data.")
+    static final class Restore extends DataCommand {
+        @Parameters(paramLabel = "DIRECTORY")
+        Path source;
+
+        @Override
+        String execute(ServerConfig config) throws IOException {
+            if (!Database.exists(source)) {
+                throw new ConfigException(source + " is not a directory from \"weft backup\"");
+            }
+            Path dataDirectory = config.dataDirectory();
+            Path staging = createStagingDirectory(dataDirectory);
+            try {
+                DataDirectories.copyFiles(source, staging);
+                String message = "Restored " + verifyDirectory(staging, config);
+                if (Files.exists(dataDirectory)) {
+                    Database.requireUnlocked(dataDirectory);
+                    Path previous = Path.of(dataDirectory + ".before-restore-" + System.currentTimeMillis());
+                    DataDirectories.renameDirectory(dataDirectory, previous);
+                    message += "; the previous data is in " + previous;
+                }
+                DataDirectories.renameDirectory(staging, dataDirectory);
+                return message;
+            } finally {
+                DataDirectories.deleteDirectory(staging);
+            }
+        }
+    }
+}

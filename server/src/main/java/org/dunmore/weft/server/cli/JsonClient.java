@@ -1,0 +1,77 @@
+package org.dunmore.weft.server.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.Map;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.admin.AdminApi;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Blocking JSON requests to a server on this machine. Failures are {@link ConfigException}s. */
+record JsonClient(String baseUrl, String token) {
+    private static final int TIMEOUT_MILLIS = 120_000;
+
+    static JsonClient forAdminApi(ServerConfig config) {
+        return forAddress(
+                config.admin().listen(), AdminApi.PATH_PREFIX, config.admin().readToken());
+    }
+
+    static JsonClient forAddress(InetSocketAddress listen, String pathPrefix, String token) {
+        InetSocketAddress target = listen.getAddress().isAnyLocalAddress()
+                ? new InetSocketAddress(InetAddress.getLoopbackAddress(), listen.getPort())
+                : listen;
+        return new JsonClient("http://" + HostAndPort.format(target) + pathPrefix, token);
+    }
+
+    JsonNode get(String path) {
+        return sendRequest("GET", path, null);
+    }
+
+    JsonNode post(String path, Map<String, ?> body) {
+        return sendRequest("POST", path, body);
+    }
+
+    JsonNode sendRequest(String method, String path, @Nullable Map<String, ?> body) {
+        try {
+            HttpURLConnection connection =
+                    (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(TIMEOUT_MILLIS);
+            connection.setReadTimeout(TIMEOUT_MILLIS);
+            connection.setInstanceFollowRedirects(false);
+            connection.setRequestMethod(method);
+            connection.setRequestProperty("Authorization", "Bearer " + token);
+            if (body != null) {
+                connection.setDoOutput(true);
+                connection.setRequestProperty("Content-Type", "application/json");
+                connection.getOutputStream().write(Json.MAPPER.writeValueAsBytes(body));
+            }
+            return readResponse(connection);
+        } catch (IOException e) {
+            throw new ConfigException(
+                    "no answer from " + baseUrl + " (" + e.getMessage() + "); is the server running?", e);
+        }
+    }
+
+    private static JsonNode readResponse(HttpURLConnection connection) throws IOException {
+        int status = connection.getResponseCode();
+        try (InputStream stream = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+            JsonNode response = stream == null ? null : Json.parseObject(stream.readAllBytes());
+            if (response == null) {
+                throw new IOException("status " + status + " without a JSON object");
+            }
+            if (status != HttpURLConnection.HTTP_OK) {
+                throw new ConfigException(response.path("error").asString("status " + status));
+            }
+            return response;
+        }
+    }
+}

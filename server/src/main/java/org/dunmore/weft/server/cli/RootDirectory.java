@@ -1,0 +1,97 @@
+package org.dunmore.weft.server.cli;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.CertificateRequest;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.PemFiles;
+import org.dunmore.weft.server.config.TextFiles;
+import org.dunmore.weft.server.storage.DataDirectories;
+
+/** The directory of a federation's root key, with the register of every certificate that the key has signed. */
+final class RootDirectory {
+    static final String CERTIFICATE_FILE_NAME = "root.crt";
+
+    private static final String KEY_FILE_NAME = "root.key";
+    private static final String REGISTER_NAME = "issued";
+
+    private final Path directory;
+    private final CertificateAuthority authority;
+
+    RootDirectory(Path directory) {
+        this.directory = directory;
+        ServerKey rootKey = PemFiles.read(
+                        directory.resolve(CERTIFICATE_FILE_NAME),
+                        "root certificate",
+                        PemFiles.CERTIFICATE,
+                        TrustRoot::fromCertificate)
+                .getKey();
+        authority = new CertificateAuthority(PemFiles.read(
+                directory.resolve(KEY_FILE_NAME),
+                "root key",
+                PemFiles.PRIVATE_KEY,
+                pkcs8 -> SigningKey.fromPkcs8(pkcs8, rootKey)));
+    }
+
+    static RootDirectory create(Path directory) throws IOException {
+        TextFiles.requireAbsent(directory.resolve(KEY_FILE_NAME), directory.resolve(CERTIFICATE_FILE_NAME));
+        DataDirectories.createPrivateDirectory(directory.resolve(REGISTER_NAME));
+        SigningKey key = SigningKey.generate();
+        PemFiles.writePrivateKey(directory.resolve(KEY_FILE_NAME), key);
+        PemFiles.writeCertificate(
+                directory.resolve(CERTIFICATE_FILE_NAME), new CertificateAuthority(key).createRootCertificate());
+        return new RootDirectory(directory);
+    }
+
+    CertificateAuthority getAuthority() {
+        return authority;
+    }
+
+    /** Returns the issued certificates by name and generation. */
+    List<ServerCertificate> listCertificates() throws IOException {
+        return DataDirectories.listEntries(directory.resolve(REGISTER_NAME)).stream()
+                .filter(file -> file.toString().endsWith(".crt"))
+                .map(file -> PemFiles.read(
+                        file, "issued certificate", PemFiles.CERTIFICATE, authority.getTrustRoot()::verify))
+                .sorted(Comparator.comparing(ServerCertificate::name).thenComparingInt(ServerCertificate::generation))
+                .toList();
+    }
+
+    /** Registers a certificate before it returns it. A repeated request gets the same certificate. */
+    ServerCertificate issueCertificate(CertificateRequest request, boolean replacing) throws IOException {
+        try (FileChannel lockFile = FileChannel.open(
+                        directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lockFile.lock()) {
+            int lastGeneration = 0;
+            for (ServerCertificate issued : listCertificates()) {
+                boolean sameName = issued.name().equals(request.name());
+                if (issued.key().equals(request.key())) {
+                    if (sameName) {
+                        return issued;
+                    }
+                    throw new ConfigException("key " + request.key() + " is already certified for " + issued.name()
+                            + "; " + request.name() + " needs its own key");
+                }
+                lastGeneration = sameName ? issued.generation() : lastGeneration;
+            }
+            if (lastGeneration > 0 && !replacing) {
+                throw new ConfigException(request.name() + " already has a certificate for another key;"
+                        + " pass --replace only if this request comes from that server's operator");
+            }
+            ServerCertificate certificate = authority.issue(request.name(), request.key(), lastGeneration + 1);
+            String fileName = HexFormat.of().formatHex(request.key().toBytes()) + ".crt";
+            PemFiles.writeCertificate(directory.resolve(REGISTER_NAME).resolve(fileName), certificate.encoded());
+            return certificate;
+        }
+    }
+}

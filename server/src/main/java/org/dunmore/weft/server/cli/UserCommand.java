@@ -1,0 +1,87 @@
+package org.dunmore.weft.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.dunmore.weft.server.config.ConfigException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "user", description = "Manages the accounts of a running server.")
+@SuppressWarnings("NullAway.Init") // picocli assigns the fields.
+final class UserCommand {
+    /** Omits characters that look alike on paper. 16 of these carry 79 bits. */
+    private static final String PASSWORD_ALPHABET = "abcdefghjkmnpqrstuvwxyz23456789";
+
+    private static final int PASSWORD_LENGTH = 16;
+
+    @Spec
+    CommandSpec spec;
+
+    @Option(
+            names = "--password-stdin",
+            scope = ScopeType.INHERIT,
+            description = "Reads a password from a line of standard input instead of generating one.")
+    boolean readsPassword;
+
+    private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+
+    @Command(name = "add", description = "Creates accounts and prints their passwords.")
+    void addUsers(
+            @Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME", arity = "1..*") List<String> usernames)
+            throws IOException {
+        JsonClient client = JsonClient.forAdminApi(config.loadConfig());
+        for (String username : usernames) {
+            String password = choosePassword();
+            JsonNode response = client.post("/users", Map.of("username", username, "password", password));
+            printAccount(response.path("user_id").asString(), password);
+        }
+    }
+
+    @Command(name = "reset-password", description = "Sets a new password and logs out the user's devices.")
+    void resetPassword(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username)
+            throws IOException {
+        String password = choosePassword();
+        JsonClient.forAdminApi(config.loadConfig())
+                .post("/users/reset_password", Map.of("username", username, "password", password));
+        printAccount(username, password);
+    }
+
+    @Command(name = "list", description = "Lists the user IDs.")
+    void listUsers(@Mixin ConfigOption config) {
+        for (JsonNode userId :
+                JsonClient.forAdminApi(config.loadConfig()).get("/users").path("user_ids")) {
+            spec.commandLine().getOut().println(userId.asString());
+        }
+    }
+
+    private String choosePassword() throws IOException {
+        if (!readsPassword) {
+            return new SecureRandom()
+                    .ints(PASSWORD_LENGTH, 0, PASSWORD_ALPHABET.length())
+                    .mapToObj(index -> PASSWORD_ALPHABET.substring(index, index + 1))
+                    .collect(Collectors.joining());
+        }
+        String line = input.readLine();
+        if (line == null || line.isEmpty()) {
+            throw new ConfigException("--password-stdin: standard input has no line with a password");
+        }
+        return line;
+    }
+
+    private void printAccount(String user, String password) {
+        spec.commandLine().getOut().println(readsPassword ? user : user + " " + password);
+    }
+}

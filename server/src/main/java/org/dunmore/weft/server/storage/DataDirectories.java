@@ -1,0 +1,61 @@
+package org.dunmore.weft.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations on databases that are not open: checkpoints, backups and stopped servers' data directories. */
+public final class DataDirectories {
+    private DataDirectories() {}
+
+    /** Creates {@code directory} and its missing parents with mode 0700. */
+    public static void createPrivateDirectory(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    /** Copies and syncs the regular files of {@code source}. A database has no subdirectories of its own. */
+    public static void copyFiles(Path source, Path target) throws IOException {
+        createPrivateDirectory(target);
+        for (Path file : listEntries(source)) {
+            if (Files.isRegularFile(file)) {
+                syncPath(Files.copy(file, target.resolve(file.getFileName())));
+            }
+        }
+        syncPath(target);
+    }
+
+    /** Renames {@code source} durably. Fails if {@code target} exists. */
+    public static void renameDirectory(Path source, Path target) throws IOException {
+        Files.move(source, target);
+        syncPath(requireNonNull(target.toAbsolutePath().getParent()));
+    }
+
+    /** Deletes {@code directory}, if it exists, with its files. Fails if it has a subdirectory with entries. */
+    public static void deleteDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            for (Path file : listEntries(directory)) {
+                Files.delete(file);
+            }
+            Files.delete(directory);
+        }
+    }
+
+    public static List<Path> listEntries(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.sorted().toList();
+        }
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package org.dunmore.weft.server.storage;
+
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.server.config.ConfigException;
+
+/** Checks a database that no server has open: checksums, certificates, hashes, signatures and verdicts. */
+public final class DataVerifier {
+    private DataVerifier() {}
+
+    /** Returns a description of the content. Throws {@link ConfigException} or {@link StorageException}. */
+    public static String verifyDirectory(Path directory, ServerIdentity identity, TrustRoot trustRoot) {
+        if (!Database.exists(directory)) {
+            throw new ConfigException(directory + " holds no Weft data");
+        }
+        try (Database database = new Database(directory)) {
+            // RocksDB verifies the checksum of every block and value that it reads.
+            database.scan(new byte[] {0}, new byte[] {(byte) 0xFF}, true, (_, _) -> true);
+            KeyValueStore store = new OverlayStore(database);
+            DataOwner.claimStore(store, identity.certificate().name(), trustRoot);
+            List<Room> rooms = new RoomRegistry(store, identity, System::currentTimeMillis).getRooms();
+            rooms.forEach(room -> verifyRoom(room, trustRoot));
+            return rooms.stream().mapToLong(Room::getLength).sum() + " events in " + rooms.size() + " rooms";
+        } catch (MalformedDataException e) {
+            throw new ConfigException(directory + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    private static void verifyRoom(Room room, TrustRoot trustRoot) {
+        for (Origin origin : room.getChains().getOrigins()) {
+            ServerCertificate stored = origin.getCertificate();
+            ServerCertificate verified = trustRoot.verify(stored.encoded());
+            if (!verified.key().equals(stored.key()) || !verified.name().equals(stored.name())) {
+                throw new MalformedDataException("room " + room.getId() + " has a wrong origin " + stored.name());
+            }
+        }
+        BitSet uncoveredPositions = new BitSet();
+        for (int position = 0; position < room.getLength(); position++) {
+            StoredEvent stored = room.getEvent(position);
+            verifyEvent(room, stored);
+            // Coverage passes from an event to its previous, so only the end of each chain needs its own signature.
+            uncoveredPositions.set(position, stored.getSignature() == null);
+            if (stored.getSequence() > 1) {
+                uncoveredPositions.clear(stored.getParentPositions()[0]);
+            }
+        }
+        if (!uncoveredPositions.isEmpty()) {
+            requireProperty(false, room, room.getEvent(uncoveredPositions.nextSetBit(0)), "is covered by no signature");
+        }
+    }
+
+    private static void verifyEvent(Room room, StoredEvent stored) {
+        Event event = room.rebuildEvent(stored);
+        requireProperty(event.id().equals(stored.getId()), room, stored, "does not match its hash");
+        byte[] signature = stored.getSignature();
+        requireProperty(
+                signature == null || Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), signature),
+                room,
+                stored,
+                "has an invalid signature");
+        if (!stored.isMerge()) {
+            String originName = room.getOrigin(stored).getCertificate().name();
+            requireProperty(
+                    Identifiers.isUserOfServer(event.body().sender(), originName),
+                    room,
+                    stored,
+                    "has a sender of another server");
+            boolean authorized = room.getStateGraph().findViolation(stored.getFrontierBefore(), event) == null;
+            requireProperty(authorized == stored.isAccepted(), room, stored, "has a wrong verdict");
+        }
+    }
+
+    private static void requireProperty(boolean holds, Room room, StoredEvent event, String violation) {
+        if (!holds) {
+            throw new MalformedDataException("event " + event.getId() + " in room " + room.getId() + " " + violation);
+        }
+    }
+}
