@@ -24,7 +24,7 @@ public final class TextGenerator {
     private static final int SUCCESSOR_COUNT = 4;
 
     /** The probability that a word is one of its predecessor's usual successors. It sets the compression ratio. */
-    private static final double SUCCESSOR_PROBABILITY = 0.3;
+    private static final double SUCCESSOR_PROBABILITY = 0.2;
 
     private static final double PUNCTUATION_PROBABILITY = 0.1;
     private static final String PUNCTUATION = ",,,...?!";

@@ -4,6 +4,7 @@ import java.util.List;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Traffic;
+import org.dunmore.weft.lab.network.Link;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -11,9 +12,16 @@ import tools.jackson.databind.JsonNode;
  *
  * @param source the file's JSON
  * @param cluster the servers; the command line adds its options
+ * @param links the links of the file, even if the network between the hosts provides them
  */
 record Scenario(
-        JsonNode source, String name, ClusterSpec cluster, Population population, Traffic traffic, List<Step> steps) {
+        JsonNode source,
+        String name,
+        ClusterSpec cluster,
+        List<Link> links,
+        Population population,
+        Traffic traffic,
+        List<Step> steps) {
     JsonNode getStepSource(int index) {
         return source.get("steps").get(index);
     }

@@ -93,7 +93,7 @@ final class ScenarioParser {
                 cluster.hostileBehaviors.keySet(),
                 List.copyOf(roomClasses.values()),
                 traffic.roomZipf());
-        return new Scenario(root.node(), name, cluster, population, traffic, steps);
+        return new Scenario(root.node(), name, cluster, cluster.links, population, traffic, steps);
     }
 
     private void readCluster() {

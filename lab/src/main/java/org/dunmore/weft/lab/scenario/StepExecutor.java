@@ -176,6 +176,7 @@ final class StepExecutor {
     }
 
     private void blockPairs(Step.Block block) throws IOException {
+        endContact();
         for (List<Set<Integer>> pair : block.pairs()) {
             changeTopology(topology.withBlock(pair.getFirst(), pair.getLast()), true);
             cluster.blockPair(pair.getFirst(), pair.getLast());
@@ -323,7 +324,7 @@ final class StepExecutor {
         if (problems.isEmpty()) {
             report.addViolations(
                     "P4",
-                    await.describeLateConvergence(context.scenario().cluster().links).stream()
+                    await.describeLateConvergence(context.scenario().links()).stream()
                             .toList());
             context.printProgress("servers converged in %.3f s, clients caught up in %.3f s"
                     .formatted(await.getSeconds(), convertToSeconds(clientsEndMicros - await.clockStartMicros())));

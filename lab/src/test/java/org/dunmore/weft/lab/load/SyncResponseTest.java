@@ -1,0 +1,54 @@
+package org.dunmore.weft.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.GZIPInputStream;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SyncResponseTest {
+    private static final EventId ID = new EventId(1, 2, 3, 4);
+
+    private static String renderEvent(String body, int age) {
+        return """
+                {"event_id":"%s","unsigned":{"age":%d},"sender":"@a:b","content":{"body":"%s","weft.lab.scheduled_us":9}}""".formatted(ID, age, body);
+    }
+
+    @Test
+    void internsRenderingsThatDifferOnlyInUnsigned(@TempDir Path directory) throws IOException {
+        String json = """
+                {"presence":{"events":[{}]},"rooms":{"leave":{"!x":{}},"join":{"!r":{"state":{"events":[{}]},
+                 "timeline":{"events":[%s, %s,%s],"limited":true}},"!empty":{}}},"next_batch":"n"}""".formatted(renderEvent("é}", 1), renderEvent("é}", 2000), renderEvent("altered", 1));
+        try (RecordFile file = new RecordFile(directory, "events")) {
+            EventTable table = new EventTable(file, Map.of("b", 5));
+            SyncResponse response = SyncResponse.parseResponse(json.getBytes(UTF_8), table);
+
+            EventTable.Entry first = new EventTable.Entry(0, 0, ID, 5, 9);
+            SyncResponse.Timeline expected =
+                    new SyncResponse.Timeline("!r", true, List.of(first, first, new EventTable.Entry(1, 0, ID, 5, 9)));
+            assertThat(response).isEqualTo(new SyncResponse("n", List.of(expected)));
+
+            Observer observer = new Observer(0, table);
+            observer.appendTimeline(0, expected, true, 0);
+            assertThat(observer.findLastEvents(0, Set.of(5), 10)).containsExactly(ID);
+            assertThat(observer.findLastEvents(0, Set.of(5), 9)).isEmpty();
+            assertThat(observer.hasReceived(ID)).isTrue();
+            observer.handleDiskReplacement();
+            assertThat(observer.hasReceived(ID)).isFalse();
+            assertThat(observer.findLastEvents(0, Set.of(5), 10)).isEmpty();
+        }
+        try (InputStream lines = new GZIPInputStream(Files.newInputStream(directory.resolve("events.jsonl.gz")))) {
+            assertThat(new String(lines.readAllBytes(), UTF_8).lines())
+                    .containsExactly(renderEvent("é}", 1), renderEvent("altered", 1));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.dunmore.weft.lab.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.lab.load.RunClock;
+import org.junit.jupiter.api.Test;
+
+class EventProbeTest {
+    private final RunClock clock = new RunClock();
+    private final List<Long> requests = new ArrayList<>();
+    private final List<EventProbe.ExpectedEvent> events = IntStream.range(0, 4)
+            .mapToObj(time -> new EventProbe.ExpectedEvent(0, "!r", new EventId(time, 0, 0, 0), time))
+            .toList();
+
+    private EventProbe.Result awaitEvents(Predicate<Long> isServed, long deadlineMicros) {
+        return EventProbe.awaitEvents(
+                events,
+                id -> id.word0() == 1,
+                event -> {
+                    requests.add(event.confirmedMicros());
+                    return isServed.test(event.confirmedMicros())
+                            ? CompletableFuture.completedFuture("")
+                            : CompletableFuture.failedFuture(new IllegalStateException("status 404"));
+                },
+                clock,
+                deadlineMicros);
+    }
+
+    @Test
+    void pollsTheNewestEventThenThoseThatSyncDidNotDeliver() {
+        EventProbe.Result result = awaitEvents(_ -> requests.size() > 2, Long.MAX_VALUE);
+        assertThat(requests).containsExactly(3L, 3L, 3L, 2L, 0L);
+        assertThat(result.missingEvents()).isEmpty();
+        assertThat(result.hadToWait()).isTrue();
+    }
+
+    @Test
+    void reportsAnOlderEventThatIsNeverServed() {
+        assertThat(awaitEvents(time -> time != 0, clock.getMicros() + 300_000).missingEvents())
+                .contains(events.getFirst());
+    }
+}
