@@ -291,7 +291,7 @@ public final class Dialer {
     private void recordFailure(Dial dial) {
         Peer peer = dial.target.peer;
         boolean outdated = dial.phase == Phase.CONNECTING && peer.lastReachedMillis > dial.startMillis;
-if (dial.phase != Phase.CONNECTED && !outdated && !peer.isConnected()) {
+        if (dial.phase != Phase.CONNECTED && !outdated && !peer.isConnected()) {
             peer.handshakeFailed |= dial.phase == Phase.SECURING;
             peer.recordFailure(scheduler.getWallMillis());
             if (peer.failureCount == 1) {
