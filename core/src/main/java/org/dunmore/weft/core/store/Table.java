@@ -23,6 +23,15 @@ public enum Table {
 
     // View: 0x30-0x3F
     REDACTIONS(0x30),
+    SUPPRESSED_REDACTIONS(0x31),
+    RETRACTIONS(0x32),
+    SEAL_SWEEPS(0x33),
+    RESTRICTED_ROOMS(0x34),
+    ORDER_SUMMARIES(0x35),
+    ORDER_BLOCKS(0x36),
+    ORDER_LOCATIONS(0x37),
+    BOOTS(0x38),
+    BOOT_LENGTHS(0x39),
 
     // Federation: 0x40-0x4F
     DESCRIPTORS(0x40),

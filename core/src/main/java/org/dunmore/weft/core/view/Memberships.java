@@ -1,0 +1,33 @@
+package org.dunmore.weft.core.view;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
+
+/** Searches in the chain of member events that replaced one another. */
+final class Memberships {
+    private Memberships() {}
+
+    /** Returns the event that ended the user's latest join; null if the user is joined or never was. */
+    static @Nullable StateEvent findDeparture(@Nullable StateEvent memberEvent) {
+        StateEvent successor = null;
+        for (StateEvent event = memberEvent; event != null; event = event.getReplacedEvent()) {
+            if (event.membership() == Membership.JOIN) {
+                return successor;
+            }
+            successor = event;
+        }
+        return null;
+    }
+
+    /** Returns the first of the consecutive joins that end with {@code joinEvent}. The others change the profile. */
+    static StateEvent findFirstJoin(StateEvent joinEvent) {
+        StateEvent first = joinEvent;
+        for (StateEvent event = joinEvent;
+                event != null && event.membership() == Membership.JOIN;
+                event = event.getReplacedEvent()) {
+            first = event;
+        }
+        return first;
+    }
+}

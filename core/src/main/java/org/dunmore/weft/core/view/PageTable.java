@@ -1,0 +1,68 @@
+package org.dunmore.weft.core.view;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.Function;
+import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/** Numbered mutable pages of every room in one table, behind a cache. Changes reach the store at {@link #flush}. */
+final class PageTable<P> {
+    private final KeyValueStore store;
+    private final Table table;
+    private final Function<byte[], P> decoder;
+    private final Function<P, byte[]> encoder;
+    private final SizedCache<P> cache;
+
+    /** The changed pages of the one room that is being updated. */
+    private final Int2ObjectMap<P> dirtyPages = new Int2ObjectLinkedOpenHashMap<>();
+
+    private int readCount;
+
+    /** {@code decoder} receives an empty array for a page that was never stored. */
+    PageTable(
+            KeyValueStore store,
+            Table table,
+            int cachedPageCount,
+            Function<byte[], P> decoder,
+            Function<P, byte[]> encoder) {
+        this.store = store;
+        this.table = table;
+        this.decoder = decoder;
+        this.encoder = encoder;
+        cache = new SizedCache<>(cachedPageCount, _ -> 1);
+    }
+
+    P getPage(int roomNumber, int pageNumber) {
+        P page = dirtyPages.get(pageNumber);
+        if (page == null) {
+            page = cache.get(roomNumber, pageNumber);
+        }
+        if (page == null) {
+            byte[] bytes = store.get(table.createKey(roomNumber, pageNumber));
+            page = decoder.apply(bytes == null ? new byte[0] : bytes);
+            cache.put(roomNumber, pageNumber, page);
+            readCount++;
+        }
+        return page;
+    }
+
+    void markDirty(int pageNumber, P page) {
+        dirtyPages.put(pageNumber, page);
+    }
+
+    /** Returns the number of pages that were read from the store or changed since the last flush. */
+    int getAccessCount() {
+        return readCount + dirtyPages.size();
+    }
+
+    void flush(int roomNumber) {
+        dirtyPages.forEach((pageNumber, page) -> {
+            store.put(table.createKey(roomNumber, pageNumber), encoder.apply(page));
+            cache.put(roomNumber, pageNumber, page);
+        });
+        dirtyPages.clear();
+        readCount = 0;
+    }
+}

@@ -1,0 +1,122 @@
+package org.dunmore.weft.core.view;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
+
+/** Which events and which state of a room one user may read (docs/history.md). Valid until the room's next event. */
+public final class ReadAccess {
+    private final Room room;
+    private final Ancestry ancestry;
+    private final String userId;
+    private final boolean restrictedRoom;
+    private final @Nullable StateEvent memberEvent;
+    private final @Nullable StateEvent departure;
+
+    // Consecutive events nearly always share their frontier and their setting.
+    private int cachedFrontier = StateGraph.EMPTY_FRONTIER;
+    private boolean cachedPermission;
+    private int cachedSettingPosition = -1;
+    private HistoryVisibility cachedSetting = HistoryVisibility.SHARED;
+
+    /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
+    ReadAccess(Room room, Ancestry ancestry, String userId, boolean restrictedRoom) {
+        this.room = room;
+        this.ancestry = ancestry;
+        this.userId = userId;
+        this.restrictedRoom = restrictedRoom;
+        memberEvent = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        departure = Memberships.findDeparture(memberEvent);
+    }
+
+    /** Returns the user's member event in the current state. */
+    public @Nullable StateEvent getMemberEvent() {
+        return memberEvent;
+    }
+
+    public Membership getMembership() {
+        return memberEvent == null ? Membership.NONE : memberEvent.membership();
+    }
+
+    public boolean isJoined() {
+        return getMembership() == Membership.JOIN;
+    }
+
+    /** Returns the event that began the user's present or latest join, or null if the user never joined. */
+    public @Nullable StateEvent findLatestJoin() {
+        StateEvent join = departure != null ? departure.getReplacedEvent() : isJoined() ? memberEvent : null;
+        return join == null ? null : Memberships.findFirstJoin(join);
+    }
+
+    /** Returns whether the user may request the room's history and state at all. */
+    public boolean canReadRoom() {
+        return isJoined()
+                || departure != null
+                || getSetting(room.getCurrentFrontier()) == HistoryVisibility.WORLD_READABLE;
+    }
+
+    /** Returns the frontier of the state that the user may read: for a former member, that after the departure. */
+    public int getStateFrontier() {
+        return departure == null
+                ? room.getCurrentFrontier()
+                : room.getEvent(departure.position()).getFrontierAfter();
+    }
+
+    /** Returns the end of the part of the log that holds what the user may read as a present or former member. */
+    public int getEndPosition() {
+        return departure == null ? room.getLength() : departure.position() + 1;
+    }
+
+    public boolean canSee(int position) {
+        if (isJoined() && !restrictedRoom) {
+            return true;
+        }
+        StoredEvent event = room.getEvent(position);
+        if (memberEvent != null && memberEvent.position() == position) {
+            return true;
+        }
+        if (isJoined() || (departure != null && ancestry.isInPast(room, event, departure.position()))) {
+            return !restrictedRoom
+                    || permitsMember(event.getFrontierBefore())
+                    || permitsMember(event.getFrontierAfter());
+        }
+        return getSetting(event.getFrontierBefore()) == HistoryVisibility.WORLD_READABLE
+                || getSetting(event.getFrontierAfter()) == HistoryVisibility.WORLD_READABLE;
+    }
+
+    private boolean permitsMember(int frontier) {
+        if (frontier == StateGraph.EMPTY_FRONTIER) {
+            return true;
+        }
+        if (frontier != cachedFrontier) {
+            HistoryVisibility setting = getSetting(frontier);
+            cachedPermission = !setting.isRestricted() || permitsMembership(setting, frontier);
+            cachedFrontier = frontier;
+        }
+        return cachedPermission;
+    }
+
+    private boolean permitsMembership(HistoryVisibility setting, int frontier) {
+        StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
+        Membership membership = member == null ? Membership.NONE : member.membership();
+        return membership == Membership.JOIN
+                || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);
+    }
+
+    private HistoryVisibility getSetting(int frontier) {
+        StateEvent setting = room.getStateGraph().getStateEvent(frontier, EventTypes.HISTORY_VISIBILITY, "");
+        if (setting == null) {
+            return HistoryVisibility.SHARED;
+        }
+        if (setting.position() != cachedSettingPosition) {
+            cachedSetting =
+                    HistoryVisibility.fromBody(room.getEvent(setting.position()).getBody());
+            cachedSettingPosition = setting.position();
+        }
+        return cachedSetting;
+    }
+}

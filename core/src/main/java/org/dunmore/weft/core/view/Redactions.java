@@ -1,0 +1,176 @@
+package org.dunmore.weft.core.view;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The redactions of one room by target, and the rule for which of them take effect (docs/history.md). */
+final class Redactions {
+    private static final int MAX_CACHED_DEMOTIONS = 256;
+    private static final int NO_EVENT = -1;
+    private static final Comparator<StoredEvent> PRECEDENCE =
+            Comparator.comparingInt(StoredEvent::getSequence).thenComparing(StoredEvent::getId);
+
+    private final KeyValueStore store;
+    private final Room room;
+    private final Ancestry ancestry;
+    private final Seals seals;
+    private final Map<String, Demotion> demotionsByUser = new HashMap<>();
+    private boolean hasRedactions;
+
+    /** The result of {@link #findDemotionPosition} while the event at {@code levelsPosition} was current. */
+    private record Demotion(int levelsPosition, int position) {}
+
+    /** Whether a redaction takes effect. */
+    enum Effect {
+        APPLIED,
+        /** It does not, but a change of the current state could make it. */
+        SUPPRESSED,
+        INVALID
+    }
+
+    Redactions(KeyValueStore store, Room room, Ancestry ancestry, Seals seals) {
+        this.store = store;
+        this.room = room;
+        this.ancestry = ancestry;
+        this.seals = seals;
+        store.scanPrefix(Table.REDACTIONS.createKey(room.getNumber()), (_, _) -> {
+            hasRedactions = true;
+            return false;
+        });
+    }
+
+    /**
+     * Indexes a new accepted redaction. Of one sender's redactions of a target on one branch, the first takes effect
+     * whenever a later one with the same power does, so only the first is kept, and repetition costs readers nothing.
+     */
+    void addRedaction(StoredEvent redaction) {
+        EventBody body = redaction.getBody();
+        EventId targetId = Contents.findRedactedId(body);
+        if (targetId == null) {
+            return;
+        }
+        byte[] key = startKey(targetId)
+                .writeInt(redaction.getBranchIndex())
+                .writeBoolean(hadPower(redaction, body.sender()))
+                .writeString(body.sender())
+                .toByteArray();
+        if (store.get(key) == null) {
+            store.put(key, new ByteWriter().writeInt(redaction.getPosition()).toByteArray());
+            // A point look-up of this marker costs less than a scan, and nearly every event lacks one.
+            store.put(startKey(targetId).toByteArray(), new byte[0]);
+            hasRedactions = true;
+        }
+    }
+
+    /** Returns whether any redaction names {@code target}, in effect or not. */
+    boolean isTargeted(StoredEvent target) {
+        return hasRedactions && store.get(startKey(target.getId()).toByteArray()) != null;
+    }
+
+    /** Returns the redaction of {@code target} that takes effect and has the least (sequence, ID), or null. */
+    @Nullable
+    StoredEvent findRedaction(StoredEvent target) {
+        IntList positions = new IntArrayList();
+        store.scanPrefix(
+                startKey(target.getId()).toByteArray(),
+                (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
+        return positions
+                .intStream()
+                .mapToObj(room::getEvent)
+                .filter(redaction -> computeEffect(redaction, target) == Effect.APPLIED)
+                .min(PRECEDENCE)
+                .orElse(null);
+    }
+
+    /** Returns the stored event that {@code redaction} names, or null. */
+    @Nullable
+    StoredEvent findTarget(StoredEvent redaction) {
+        EventId targetId = Contents.findRedactedId(redaction.getBody());
+        int position = targetId == null ? NO_EVENT : room.findPosition(targetId);
+        return position < 0 ? null : room.getEvent(position);
+    }
+
+    Effect computeEffect(StoredEvent redaction, @Nullable StoredEvent target) {
+        if (target == null || !target.isAccepted() || target.isMerge()) {
+            return Effect.INVALID;
+        }
+        String sender = redaction.getBody().sender();
+        boolean isSameServer = room.getOrigin(target).getCertificate().name().equals(Identifiers.getServerName(sender));
+        if (!isSameServer && !hadPower(redaction, sender)) {
+            return Effect.INVALID;
+        }
+        return seals.findVoidingSeal(redaction, sender) == null
+                        && (isSameServer || precedesLossOfPower(redaction, sender))
+                ? Effect.APPLIED
+                : Effect.SUPPRESSED;
+    }
+
+    private static boolean hasRedactLevel(RoomState state, String userId) {
+        PowerLevels levels = state.getPowerLevels();
+        return levels.getUserLevel(userId) >= levels.getRedactLevel();
+    }
+
+    private boolean hadPower(StoredEvent redaction, String sender) {
+        return hasRedactLevel(room.getState(redaction.getFrontierBefore()), sender);
+    }
+
+    private boolean precedesLossOfPower(StoredEvent redaction, String sender) {
+        RoomState state = room.getCurrentState();
+        if (state.getMembership(sender) != Membership.JOIN) {
+            StateEvent departure = Memberships.findDeparture(state.get(EventTypes.MEMBER, sender));
+            if (departure == null || !ancestry.isInPast(room, redaction, departure.position())) {
+                return false;
+            }
+        }
+        return hasRedactLevel(state, sender) || ancestry.isInPast(room, redaction, findDemotionPosition(state, sender));
+    }
+
+    /** Follows replaced power levels events to the first before which {@code userId} had the redact level. */
+    private int findDemotionPosition(RoomState state, String userId) {
+        StateEvent current = state.get(EventTypes.POWER_LEVELS, "");
+        if (current == null) {
+            return NO_EVENT;
+        }
+        Demotion cached = demotionsByUser.get(userId);
+        int position = NO_EVENT;
+        for (StateEvent levels = current; levels != null; levels = levels.getReplacedEvent()) {
+            if (cached != null && cached.levelsPosition == levels.position()) {
+                position = cached.position;
+                break;
+            }
+            if (hasRedactLevel(room.getState(levels.getFrontierBefore()), userId)) {
+                position = levels.position();
+                break;
+            }
+        }
+        if (demotionsByUser.size() == MAX_CACHED_DEMOTIONS) {
+            demotionsByUser.clear();
+        }
+        demotionsByUser.put(userId, new Demotion(current.position(), position));
+        return position;
+    }
+
+    private ByteWriter startKey(EventId targetId) {
+        ByteWriter key = Table.REDACTIONS.startKey().writeInt(room.getNumber());
+        targetId.write(key);
+        return key;
+    }
+}

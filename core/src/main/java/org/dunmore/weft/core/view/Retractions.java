@@ -1,0 +1,195 @@
+package org.dunmore.weft.core.view;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/**
+ * This server's append-only list of events that it may have shown in full, and that a state change has since made void
+ * or redacted. Clients that hold them need a synthetic redaction. The search runs in slices.
+ */
+public final class Retractions {
+    private static final int SWEEP_SLICE_COUNT = 4096;
+    private static final int REVIEW_SLICE_COUNT = 128;
+    private static final int NO_REVIEW = -1;
+
+    private final KeyValueStore store;
+    private final Room room;
+    private final Ancestry ancestry;
+    private final Seals seals;
+    private final Redactions redactions;
+
+    /** For the position of each seal in force, the range of the log that is still to be searched. */
+    private final Map<Integer, Sweep> sweeps = new TreeMap<>();
+
+    private boolean hasOpenSweeps = true;
+    private int count;
+
+    /** The position from which suppressed redactions are still to be evaluated against the current state. */
+    private int reviewPosition;
+
+    private boolean reviewScheduled;
+
+    /** An entry of the list. The cause is a seal or a redaction. */
+    public record Retraction(int targetPosition, int causePosition) {}
+
+    private record Sweep(int nextPosition, int endPosition) {}
+
+    Retractions(KeyValueStore store, Room room, Ancestry ancestry, Seals seals, Redactions redactions) {
+        this.store = store;
+        this.room = room;
+        this.ancestry = ancestry;
+        this.seals = seals;
+        this.redactions = redactions;
+        count = readCount(store, room);
+        store.scanPrefix(Table.SEAL_SWEEPS.createKey(room.getNumber()), (key, value) -> {
+            ByteReader reader = new ByteReader(value);
+            sweeps.put(readLastPart(key), new Sweep(reader.readInt(), reader.readInt()));
+            return true;
+        });
+    }
+
+    /** Returns the length of the stored list of {@code room}. */
+    public static int readCount(KeyValueStore store, Room room) {
+        int[] count = {0};
+        store.scanBackward(
+                Table.RETRACTIONS.createKey(room.getNumber()),
+                Table.RETRACTIONS.createKey(room.getNumber() + 1),
+                (key, _) -> {
+                    count[0] = readLastPart(key) + 1;
+                    return false;
+                });
+        return count[0];
+    }
+
+    public int getCount() {
+        return count;
+    }
+
+    public Retraction getRetraction(int index) {
+        ByteReader reader =
+                new ByteReader(requireNonNull(store.get(Table.RETRACTIONS.createKey(room.getNumber(), index))));
+        return new Retraction(reader.readInt(), reader.readInt());
+    }
+
+    /** Returns whether {@link #searchSlice} has work to do. */
+    public boolean isSearchPending() {
+        return hasOpenSweeps || reviewScheduled || reviewPosition != NO_REVIEW;
+    }
+
+    /** Continues the search for a few milliseconds. */
+    public void searchSlice() {
+        if (reviewPosition == NO_REVIEW && reviewScheduled) {
+            reviewPosition = 0;
+            reviewScheduled = false;
+        }
+        if (reviewPosition != NO_REVIEW) {
+            reviewRedactions();
+        }
+        if (hasOpenSweeps) {
+            Optional<Map.Entry<Integer, Sweep>> open = sweeps.entrySet().stream()
+                    .filter(entry -> entry.getValue().nextPosition < entry.getValue().endPosition)
+                    .findFirst();
+            open.ifPresent(entry -> continueSweep(entry.getKey(), entry.getValue()));
+            hasOpenSweeps = open.isPresent();
+        }
+    }
+
+    /** Records that a client may have been shown the target of the redaction at {@code position} in full. */
+    void addSuppressedRedaction(int position) {
+        byte[] key = Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber(), position);
+        if (store.get(key) == null) {
+            store.put(key, new byte[0]);
+        }
+    }
+
+    /** Schedules a pass over the suppressed redactions. A pass in progress ends first, so none is starved. */
+    void scheduleReview() {
+        reviewScheduled = true;
+    }
+
+    /** Starts a sweep for each seal that came into force, and drops those of the seals that no longer are. */
+    void updateSweeps() {
+        Set<Integer> lapsedPositions = new TreeSet<>(sweeps.keySet());
+        for (StateEvent seal : seals.getSeals()) {
+            if (!lapsedPositions.remove(seal.position())) {
+                storeSweep(seal.position(), new Sweep(0, room.getLength()));
+                hasOpenSweeps = true;
+            }
+        }
+        for (int position : lapsedPositions) {
+            sweeps.remove(position);
+            store.delete(Table.SEAL_SWEEPS.createKey(room.getNumber(), position));
+        }
+    }
+
+    private void continueSweep(int sealPosition, Sweep sweep) {
+        int startPosition =
+                sweep.nextPosition > 0 ? sweep.nextPosition : ancestry.findFirstGapBound(room, sealPosition);
+        int endPosition = Math.min(sweep.endPosition, startPosition + SWEEP_SLICE_COUNT);
+        for (int position = startPosition; position < endPosition; position++) {
+            StoredEvent event = room.getEvent(position);
+            if (event.isAccepted() && !event.isMerge() && !event.isState()) {
+                EventBody body = event.getBody();
+                StateEvent seal = seals.findVoidingSeal(event, body.sender());
+                if (seal != null
+                        && seal.position() == sealPosition
+                        && !body.type().equals(EventTypes.REDACTION)) {
+                    appendRetraction(position, sealPosition);
+                }
+            }
+        }
+        storeSweep(sealPosition, new Sweep(endPosition, sweep.endPosition));
+    }
+
+    private void reviewRedactions() {
+        IntList positions = new IntArrayList();
+        store.scan(
+                Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber(), reviewPosition),
+                Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber() + 1),
+                (key, _) -> positions.add(readLastPart(key)) && positions.size() < REVIEW_SLICE_COUNT);
+        for (int position : positions) {
+            StoredEvent redaction = room.getEvent(position);
+            StoredEvent target = requireNonNull(redactions.findTarget(redaction));
+            if (redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED) {
+                store.delete(Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber(), position));
+                appendRetraction(target.getPosition(), position);
+            }
+        }
+        reviewPosition = positions.size() < REVIEW_SLICE_COUNT ? NO_REVIEW : positions.getInt(positions.size() - 1) + 1;
+    }
+
+    private void appendRetraction(int targetPosition, int causePosition) {
+        store.put(Table.RETRACTIONS.createKey(room.getNumber(), count++), encodePair(targetPosition, causePosition));
+    }
+
+    private void storeSweep(int sealPosition, Sweep sweep) {
+        sweeps.put(sealPosition, sweep);
+        store.put(
+                Table.SEAL_SWEEPS.createKey(room.getNumber(), sealPosition),
+                encodePair(sweep.nextPosition, sweep.endPosition));
+    }
+
+    private static byte[] encodePair(int first, int second) {
+        return new ByteWriter().writeInt(first).writeInt(second).toByteArray();
+    }
+
+    private static int readLastPart(byte[] key) {
+        return new ByteReader(key, key.length - Integer.BYTES, key.length).readInt();
+    }
+}

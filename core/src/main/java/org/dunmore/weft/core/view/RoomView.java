@@ -1,0 +1,171 @@
+package org.dunmore.weft.core.view;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/** What clients are shown of a room: a function of its stored events, which docs/history.md defines. */
+public final class RoomView {
+    private final Room room;
+    private final HistoryOrder.Tables orderTables;
+    private final Ancestry ancestry;
+    private final Seals seals;
+    private final Redactions redactions;
+    private final Retractions retractions;
+    private @Nullable HistoryOrder order;
+    private RoomState state = RoomState.EMPTY;
+    private int frontier = StateGraph.EMPTY_FRONTIER;
+
+    /** Changes with each new redaction and each change of a seal. */
+    private int ruleVersion;
+
+    private boolean restricted;
+
+    RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
+        this.room = room;
+        this.orderTables = orderTables;
+        this.ancestry = ancestry;
+        seals = new Seals(room, ancestry);
+        redactions = new Redactions(store, room, ancestry, seals);
+        retractions = new Retractions(store, room, ancestry, seals, redactions);
+        restricted = store.get(Table.RESTRICTED_ROOMS.createKey(room.getNumber())) != null;
+    }
+
+    public Room getRoom() {
+        return room;
+    }
+
+    public HistoryOrder getOrder() {
+        if (order == null) {
+            order = new HistoryOrder(orderTables, room);
+        }
+        return order;
+    }
+
+    public Retractions getRetractions() {
+        updateState();
+        return retractions;
+    }
+
+    /** Returns the read access of {@code userId}, which is valid until the room's next event. */
+    public ReadAccess getAccess(String userId) {
+        return new ReadAccess(room, ancestry, userId, restricted);
+    }
+
+    /** Returns the event at {@code position} as a timeline shows it, or null if it is never shown. */
+    public @Nullable ShownEvent showEvent(int position, ViewDependencies dependencies) {
+        updateState();
+        StoredEvent event = room.getEvent(position);
+        if (!event.isAccepted() || event.isMerge()) {
+            return null;
+        }
+        EventBody body = event.getBody();
+        if (body.type().equals(EventTypes.REDACTION)) {
+            dependencies.hasRedaction = true;
+            Redactions.Effect effect = redactions.computeEffect(event, redactions.findTarget(event));
+            if (effect == Redactions.Effect.SUPPRESSED) {
+                retractions.addSuppressedRedaction(position);
+            }
+            if (effect != Redactions.Effect.APPLIED) {
+                return null;
+            }
+        }
+        return seals.findVoidingSeal(event, body.sender()) == null ? annotateEvent(event, body, dependencies) : null;
+    }
+
+    /** Returns an accepted event with its redaction and label, even if timelines omit it: a void event may be state. */
+    public ShownEvent showAcceptedEvent(int position, ViewDependencies dependencies) {
+        updateState();
+        StoredEvent event = room.getEvent(position);
+        return annotateEvent(event, event.getBody(), dependencies);
+    }
+
+    /** Returns whether timelines show the event at {@code position} with its content. */
+    public boolean isShownInFull(int position) {
+        ShownEvent shown = showEvent(position, createDependencies());
+        return shown != null && shown.redaction() == null;
+    }
+
+    public ViewDependencies createDependencies() {
+        updateState();
+        return new ViewDependencies(ruleVersion, room);
+    }
+
+    /** Returns whether every result that was computed with {@code dependencies} would be the same now. */
+    public boolean isUnchanged(ViewDependencies dependencies) {
+        if (dependencies.roomLength == room.getLength()) {
+            return true;
+        }
+        updateState();
+        if (dependencies.ruleVersion != ruleVersion || dependencies.hasRedaction) {
+            return false;
+        }
+        if (dependencies.frontier != frontier) {
+            for (Map.Entry<String, Integer> entry : dependencies.banPositionsBySender.entrySet()) {
+                if (findBanPosition(entry.getKey()) != entry.getValue()) {
+                    return false;
+                }
+            }
+        }
+        dependencies.roomLength = room.getLength();
+        dependencies.frontier = frontier;
+        return true;
+    }
+
+    void addRedaction(StoredEvent redaction) {
+        redactions.addRedaction(redaction);
+        ruleVersion++;
+    }
+
+    void markRestricted() {
+        restricted = true;
+    }
+
+    private ShownEvent annotateEvent(StoredEvent event, EventBody body, ViewDependencies dependencies) {
+        boolean isTargeted = redactions.isTargeted(event);
+        dependencies.hasRedaction |= isTargeted;
+        int banPosition = dependencies.banPositionsBySender.computeIfAbsent(body.sender(), this::findBanPosition);
+        return new ShownEvent(
+                event,
+                body,
+                isTargeted ? redactions.findRedaction(event) : null,
+                banPosition >= 0 && !ancestry.isInPast(room, event, banPosition));
+    }
+
+    private int findBanPosition(String userId) {
+        StateEvent member = state.get(EventTypes.MEMBER, userId);
+        return member != null && member.membership() == Membership.BAN ? member.position() : -1;
+    }
+
+    private void updateState() {
+        if (frontier == room.getCurrentFrontier()) {
+            return;
+        }
+        RoomState oldState = state;
+        int oldVersion = ruleVersion;
+        state = room.getCurrentState();
+        state.forEachDifference(oldState, (oldEvent, newEvent) -> {
+            StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
+            if (changed.type().equals(EventTypes.SEAL)) {
+                seals.updateSeal(changed.stateKey(), newEvent);
+                ruleVersion++;
+            }
+        });
+        retractions.scheduleReview();
+        if (ruleVersion != oldVersion || frontier == StateGraph.EMPTY_FRONTIER) {
+            retractions.updateSweeps();
+        }
+        frontier = room.getCurrentFrontier();
+    }
+}

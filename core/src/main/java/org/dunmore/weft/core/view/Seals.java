@@ -1,0 +1,63 @@
+package org.dunmore.weft.core.view;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
+
+/** The seals that are in force in a room's current state. */
+public final class Seals {
+    /** The content property that must be {@code true} for a seal to be in force. */
+    public static final String SEALED = "sealed";
+
+    private final Room room;
+    private final Ancestry ancestry;
+    private final Map<String, StateEvent> sealsByStateKey = new TreeMap<>();
+
+    Seals(Room room, Ancestry ancestry) {
+        this.room = room;
+        this.ancestry = ancestry;
+    }
+
+    /** Returns whether the content of the event {@code seal} has {@code true} for {@code property}. */
+    static boolean hasFlag(Room room, StateEvent seal, String property) {
+        return Contents.parseContent(room.getEvent(seal.position()).getBody())
+                .path(property)
+                .booleanValue(false);
+    }
+
+    /** Records that the current state now has {@code seal} at {@code stateKey}. */
+    void updateSeal(String stateKey, @Nullable StateEvent seal) {
+        if (seal != null && hasFlag(room, seal, SEALED)) {
+            sealsByStateKey.put(stateKey, seal);
+        } else {
+            sealsByStateKey.remove(stateKey);
+        }
+    }
+
+    Collection<StateEvent> getSeals() {
+        return sealsByStateKey.values();
+    }
+
+    /** Returns a seal that makes {@code event} void, or null. */
+    @Nullable
+    StateEvent findVoidingSeal(StoredEvent event, String sender) {
+        if (sealsByStateKey.isEmpty()) {
+            return null;
+        }
+        StateEvent userSeal = findVoidingSealAt(StateChange.USER_SEAL_PREFIX + sender, event);
+        return userSeal != null
+                ? userSeal
+                : findVoidingSealAt(StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(sender), event);
+    }
+
+    private @Nullable StateEvent findVoidingSealAt(String stateKey, StoredEvent event) {
+        StateEvent seal = sealsByStateKey.get(stateKey);
+        return seal == null || ancestry.isInPast(room, event, seal.position()) ? null : seal;
+    }
+}

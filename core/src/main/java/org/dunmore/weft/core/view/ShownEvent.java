@@ -1,0 +1,14 @@
+package org.dunmore.weft.core.view;
+
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event as the view rules present it. It retains a segment of the log, so do not keep it.
+ *
+ * @param redaction the redaction that takes effect on the event, or null
+ * @param concurrentWithBan whether the sender is banned, and the ban does not have the event in its causal past
+ */
+public record ShownEvent(
+        StoredEvent event, EventBody body, @Nullable StoredEvent redaction, boolean concurrentWithBan) {}

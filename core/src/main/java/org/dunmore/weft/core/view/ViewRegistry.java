@@ -1,0 +1,35 @@
+package org.dunmore.weft.core.view;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/** The {@link RoomView} of every room. Create it before {@code rooms} receives any event, at every start. */
+public final class ViewRegistry {
+    private final KeyValueStore store;
+    private final HistoryOrder.Tables orderTables;
+    private final Ancestry ancestry = new Ancestry();
+    private final Int2ObjectMap<RoomView> viewsByRoomNumber = new Int2ObjectOpenHashMap<>();
+
+    public ViewRegistry(KeyValueStore store, RoomRegistry rooms) {
+        this.store = store;
+        orderTables = new HistoryOrder.Tables(store);
+        rooms.addTypeListener(
+                EventTypes.REDACTION, (room, event) -> getView(room).addRedaction(event));
+        rooms.addTypeListener(EventTypes.HISTORY_VISIBILITY, (room, event) -> {
+            if (HistoryVisibility.fromBody(event.getBody()).isRestricted()) {
+                store.put(Table.RESTRICTED_ROOMS.createKey(room.getNumber()), new byte[0]);
+                getView(room).markRestricted();
+            }
+        });
+    }
+
+    public RoomView getView(Room room) {
+        return viewsByRoomNumber.computeIfAbsent(
+                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry));
+    }
+}

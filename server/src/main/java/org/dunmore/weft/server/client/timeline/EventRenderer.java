@@ -1,0 +1,170 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.view.ViewDependencies;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns stored events into the JSON of client events. */
+final class EventRenderer {
+    private static final String ARRIVAL_INDEX = "org.dunmore.weft.arrival_index";
+    private static final String CONCURRENT_WITH_BAN = "org.dunmore.weft.concurrent_with_ban";
+    private static final String SYNTHETIC = "org.dunmore.weft.synthetic";
+    private static final int CREATOR_LEVEL = 100;
+    private static final byte[] EMPTY_CONTENT = "{}".getBytes(UTF_8);
+    private static final byte[] LEAVE_CONTENT = "{\"membership\":\"leave\"}".getBytes(UTF_8);
+
+    private EventRenderer() {}
+
+    /** The content as clients get it. */
+    private record Content(byte[] json, boolean hasUrl) {}
+
+    static RenderedEvent renderEvent(RoomView view, ShownEvent shown, ViewDependencies dependencies) {
+        Room room = view.getRoom();
+        StoredEvent event = shown.event();
+        EventBody body = shown.body();
+        Content content = renderContent(room, shown);
+        JsonOutput output = beginEvent(event.getId(), event.getTimestamp(), body, content.json);
+        output.writeNumber(ARRIVAL_INDEX, event.getPosition());
+        if (shown.concurrentWithBan()) {
+            output.writeBoolean(CONCURRENT_WITH_BAN, true);
+        }
+        StateEvent replaced = findReplacedEvent(room, shown);
+        if (replaced != null) {
+            output.writeString("replaces_state", replaced.id().toString());
+            output.writeName("prev_content")
+                    .writeRaw(renderContent(room, view.showAcceptedEvent(replaced.position(), dependencies)).json);
+        }
+        StoredEvent redaction = shown.redaction();
+        if (redaction != null) {
+            ShownEvent cause = view.showAcceptedEvent(redaction.getPosition(), dependencies);
+            JsonOutput causeOutput = beginEvent(
+                    redaction.getId(), redaction.getTimestamp(), cause.body(), renderContent(room, cause).json);
+            output.writeName("redacted_because").writeRaw(endEvent(causeOutput));
+        }
+        return new RenderedEvent(
+                event.getPosition(), body.sender(), body.type(), body.stateKey(), content.hasUrl, endEvent(output));
+    }
+
+    /** Renders the redaction that tells a client to drop the content of {@code target} because of {@code cause}. */
+    static RenderedEvent renderRetraction(StoredEvent target, StoredEvent cause) {
+        byte[] content =
+                Json.MAPPER.writeValueAsBytes(Map.of("redacts", target.getId().toString()));
+        EventBody body = new EventBody(cause.getBody().sender(), EventTypes.REDACTION, null, content);
+        return renderSynthetic(target.getId().toString() + cause.getId(), cause.getTimestamp(), body);
+    }
+
+    /** Renders the state event that tells a client that state resolution removed the key of {@code removed}. */
+    static RenderedEvent renderRemoval(StoredEvent removed) {
+        EventBody body = removed.getBody();
+        return body.type().equals(EventTypes.MEMBER)
+                ? renderLeave(requireNonNull(body.stateKey()), removed.getId().toString(), removed.getTimestamp())
+                : renderSynthetic(
+                        removed.getId().toString(),
+                        removed.getTimestamp(),
+                        new EventBody(body.sender(), body.type(), body.stateKey(), EMPTY_CONTENT));
+    }
+
+    /** Renders the leave of a user for whom this server holds no such event. {@code seed} determines its ID. */
+    static RenderedEvent renderLeave(String userId, String seed, long timestamp) {
+        return renderSynthetic(seed, timestamp, new EventBody(userId, EventTypes.MEMBER, userId, LEAVE_CONTENT));
+    }
+
+    /** Renders a state event for {@code invite_state} and {@code knock_state}. */
+    static byte[] renderStripped(EventBody body, boolean redacted) {
+        ObjectNode event = Json.MAPPER
+                .createObjectNode()
+                .put("type", body.type())
+                .put("state_key", body.stateKey())
+                .put("sender", body.sender());
+        return Json.MAPPER.writeValueAsBytes(
+                event.set("content", redacted ? Contents.redactContent(body) : Contents.parseContent(body)));
+    }
+
+    private static RenderedEvent renderSynthetic(String seed, long timestamp, EventBody body) {
+        EventId id = EventId.read(new ByteReader(Sha256.hash((SYNTHETIC + seed).getBytes(UTF_8))));
+        JsonOutput output = beginEvent(id, timestamp, body, body.content()).writeBoolean(SYNTHETIC, true);
+        return new RenderedEvent(
+                RenderedEvent.SYNTHETIC, body.sender(), body.type(), body.stateKey(), false, endEvent(output));
+    }
+
+    /** Writes an event up to the start of its {@code unsigned} object. */
+    private static JsonOutput beginEvent(EventId id, long timestamp, EventBody body, byte[] content) {
+        JsonOutput output = new JsonOutput(content.length + 256).beginObject();
+        output.writeString("event_id", id.toString())
+                .writeString("sender", body.sender())
+                .writeString("type", body.type());
+        String stateKey = body.stateKey();
+        if (stateKey != null) {
+            output.writeString("state_key", stateKey);
+        }
+        EventId redactedId = Contents.findRedactedId(body);
+        if (redactedId != null) {
+            output.writeString("redacts", redactedId.toString());
+        }
+        return output.writeName("content")
+                .writeRaw(content)
+                .writeNumber("origin_server_ts", timestamp)
+                .beginObject("unsigned");
+    }
+
+    private static byte[] endEvent(JsonOutput output) {
+        return output.endObject().endObject().getBytes().toByteArray();
+    }
+
+    private static Content renderContent(Room room, ShownEvent shown) {
+        EventBody body = shown.body();
+        if (shown.event().getPosition() == 0) {
+            // Older clients refuse a create event without the property that room version 11 removed.
+            return new Content(
+                    Json.MAPPER.writeValueAsBytes(Contents.parseContent(body).put("creator", body.sender())), false);
+        }
+        if (body.type().equals(EventTypes.POWER_LEVELS) && "".equals(body.stateKey())) {
+            return new Content(renderPowerLevels(room, shown), false);
+        }
+        if (shown.redaction() != null) {
+            return new Content(Json.MAPPER.writeValueAsBytes(Contents.redactContent(body)), false);
+        }
+        ObjectNode content = Json.parseObject(body.content());
+        return content == null ? new Content(EMPTY_CONTENT, false) : new Content(body.content(), content.has("url"));
+    }
+
+    /** Lists the creators, whom older clients otherwise take to have no power. A write drops these entries again. */
+    private static byte[] renderPowerLevels(Room room, ShownEvent shown) {
+        ObjectNode content =
+                shown.redaction() == null ? Contents.parseContent(shown.body()) : Contents.redactContent(shown.body());
+        EventBody create = room.getEvent(0).getBody();
+        ObjectNode users = content.withObjectProperty("users").put(create.sender(), CREATOR_LEVEL);
+        Contents.parseContent(create)
+                .path("additional_creators")
+                .forEach(creator -> users.put(creator.stringValue(), CREATOR_LEVEL));
+        return Json.MAPPER.writeValueAsBytes(content);
+    }
+
+    private static @Nullable StateEvent findReplacedEvent(Room room, ShownEvent shown) {
+        String stateKey = shown.body().stateKey();
+        return stateKey == null
+                ? null
+                : requireNonNull(room.getStateGraph()
+                                .getStateEvent(
+                                        shown.event().getFrontierAfter(),
+                                        shown.body().type(),
+                                        stateKey))
+                        .getReplacedEvent();
+    }
+}

@@ -1,0 +1,164 @@
+package org.dunmore.weft.server.client.timeline;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+
+/** The endpoints that read a room's history: /messages, /event and /context. */
+final class HistoryEndpoints {
+    private final TimelineServices services;
+
+    HistoryEndpoints(TimelineServices services) {
+        this.services = services;
+    }
+
+    CompletableFuture<Response> getMessages(Request request) {
+        RoomReader reader = services.openReader(request);
+        String direction = Objects.requireNonNullElse(request.findQueryParameter("dir"), "f");
+        if (!direction.equals("b") && !direction.equals("f")) {
+            throw MatrixException.invalidParameter("query parameter dir must be b or f");
+        }
+        EventFilter filter = EventFilter.fromRequest(request);
+        HistoryToken from = HistoryToken.fromRequest(request, "from", reader);
+        int limit = request.getQueryInteger("limit", filter.limit(), EventFilter.MAX_LIMIT);
+        HistoryScan scan = new HistoryScan(
+                from, HistoryToken.fromRequest(request, "to", reader), direction.equals("b"), limit, filter);
+        HistoryToken start = from.equals(HistoryToken.UNBOUNDED)
+                ? HistoryToken.fromLogPosition(
+                        direction.equals("b") ? reader.getRoom().getLength() : 0)
+                : from;
+        String startText = Objects.requireNonNullElse(request.findQueryParameter("from"), start.toString());
+        return runScans(request, reader, List.of(scan))
+                .thenApply(latestReader -> renderMessages(latestReader, startText, scan, filter));
+    }
+
+    Response getEvent(Request request) {
+        RoomReader reader = openEventReader(request);
+        JsonOutput output = new JsonOutput(512);
+        reader.writeRoomEvent(readRequestedEvent(request, reader), output);
+        return Response.json(output.getBytes().toByteArray());
+    }
+
+    CompletableFuture<Response> getContext(Request request) {
+        RoomReader reader = services.openReader(request);
+        RenderedEvent event = readRequestedEvent(request, reader);
+        EventId eventId = reader.getRoom().getEvent(event.position()).getId();
+        EventFilter filter = EventFilter.fromRequest(request);
+        int limit = request.getQueryInteger("limit", EventFilter.DEFAULT_LIMIT, EventFilter.MAX_LIMIT);
+        HistoryScan before = new HistoryScan(
+                new HistoryToken(eventId, true, HistoryToken.NO_BOUND),
+                HistoryToken.UNBOUNDED,
+                true,
+                limit / 2,
+                filter);
+        HistoryScan after = new HistoryScan(
+                new HistoryToken(eventId, false, HistoryToken.NO_BOUND),
+                HistoryToken.UNBOUNDED,
+                false,
+                limit - limit / 2,
+                filter);
+        return runScans(request, reader, List.of(before, after)).thenApply(latestReader -> {
+            JsonOutput output = new JsonOutput(4096).beginObject();
+            output.writeString("start", before.getCursor().toString())
+                    .writeString("end", after.getCursor().toString());
+            latestReader.writeRoomEvent(event, output.writeName("event"));
+            latestReader.writeRoomEvents("events_before", before.getEvents(), output);
+            latestReader.writeRoomEvents("events_after", after.getEvents(), output);
+            List<RenderedEvent> events = new ArrayList<>(before.getEvents());
+            events.add(event);
+            events.addAll(after.getEvents());
+            Room room = reader.getRoom();
+            RoomState state =
+                    room.getState(room.getEvent(events.getLast().position()).getFrontierAfter());
+            Set<String> senders = collectSenders(events);
+            return StateStream.streamEvents(
+                    request,
+                    latestReader,
+                    output.beginArray("state"),
+                    "]}",
+                    StateStream.selectEvents(
+                            state,
+                            stateEvent -> !filter.lazyLoadMembers()
+                                    || !stateEvent.type().equals(EventTypes.MEMBER)
+                                    || senders.contains(stateEvent.stateKey())));
+        });
+    }
+
+    static Set<String> collectSenders(List<RenderedEvent> events) {
+        Set<String> senders = new LinkedHashSet<>();
+        events.forEach(event -> senders.add(event.sender()));
+        return senders;
+    }
+
+    /** Completes with a reader that is valid in the task in which the last scan ended. */
+    private CompletableFuture<RoomReader> runScans(Request request, RoomReader firstReader, List<HistoryScan> scans) {
+        ArrayDeque<HistoryScan> remaining = new ArrayDeque<>(scans);
+        CompletableFuture<RoomReader> future = services.workQueue().runSlices(() -> {
+            RoomReader reader = services.openReader(firstReader.viewer(), firstReader.getRoom());
+            while (!remaining.isEmpty() && remaining.getFirst().readSlice(reader)) {
+                remaining.removeFirst();
+            }
+            return remaining.isEmpty() ? reader : null;
+        });
+        request.setDisconnectListener(
+                () -> future.completeExceptionally(MatrixException.notFound("the client disconnected")));
+        return future;
+    }
+
+    private static Response renderMessages(RoomReader reader, String start, HistoryScan scan, EventFilter filter) {
+        JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
+        if (!scan.isExhausted()) {
+            output.writeString("end", scan.getCursor().toString());
+        }
+        reader.writeRoomEvents("chunk", scan.getEvents(), output);
+        if (filter.lazyLoadMembers() && reader.access().canReadRoom()) {
+            RoomState state = reader.getReadableState();
+            output.beginArray("state");
+            for (String sender : collectSenders(scan.getEvents())) {
+                StateEvent member = state.get(EventTypes.MEMBER, sender);
+                if (member != null && output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
+                    reader.writeRoomEvent(reader.readStateEvent(member.position()), output);
+                }
+            }
+            output.endArray();
+        }
+        return Response.json(output.endObject().getBytes().toByteArray());
+    }
+
+    /** The specification answers /event with 404 also if the room is forbidden. */
+    private RoomReader openEventReader(Request request) {
+        Viewer viewer = services.userData().authenticate(request);
+        Room room = services.rooms().findRoom(request.parsePathParameter("roomId", RoomId::parse));
+        RoomReader reader = room == null ? null : services.openReader(viewer, room);
+        if (reader == null || reader.isForgotten()) {
+            throw createNotFound();
+        }
+        return reader;
+    }
+
+    private static RenderedEvent readRequestedEvent(Request request, RoomReader reader) {
+        int position = reader.getRoom().findPosition(request.parsePathParameter("eventId", EventId::parse));
+        RenderedEvent event = position < 0 ? null : reader.readEvent(position);
+        if (event == null) {
+            throw createNotFound();
+        }
+        return event;
+    }
+
+    private static MatrixException createNotFound() {
+        return MatrixException.notFound("this server has no such event, or the user may not see it");
+    }
+}

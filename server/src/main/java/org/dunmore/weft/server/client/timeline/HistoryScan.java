@@ -1,0 +1,120 @@
+package org.dunmore.weft.server.client.timeline;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.HistoryOrder;
+
+/** Reads one page of the history order, in slices. */
+final class HistoryScan {
+    static final int MAX_PAGE_BYTES = 1 << 20;
+
+    /** A page ends after this many events, shown or not, so that a filter or a flood of void events costs no more. */
+    private static final int MAX_SCANNED_EVENTS = 8192;
+
+    private static final int BATCH_LENGTH = 64;
+
+    private final HistoryToken from;
+    private final HistoryToken to;
+    private final boolean backward;
+    private final int limit;
+    private final EventFilter filter;
+    private final List<RenderedEvent> events = new ArrayList<>();
+    private HistoryToken cursor;
+    private int byteCount;
+    private int scannedCount;
+    private boolean exhausted;
+
+    HistoryScan(HistoryToken from, HistoryToken to, boolean backward, int limit, EventFilter filter) {
+        this.from = from;
+        this.to = to;
+        this.backward = backward;
+        this.limit = limit;
+        this.filter = filter;
+        cursor = from;
+    }
+
+    /** Returns the events in the order of reading. */
+    List<RenderedEvent> getEvents() {
+        return events;
+    }
+
+    /** Returns the point after the last event that was read. */
+    HistoryToken getCursor() {
+        return cursor;
+    }
+
+    /** Returns whether no event is left in this direction. */
+    boolean isExhausted() {
+        return exhausted;
+    }
+
+    /** Reads for a few milliseconds, and returns whether the page is complete. */
+    boolean readSlice(RoomReader reader) {
+        HistoryOrder order = reader.view().getOrder();
+        if (scannedCount == 0 && !order.indexSlice()) {
+            return false;
+        }
+        long startNanos = System.nanoTime();
+        Room room = reader.getRoom();
+        int lowerBound = backward ? (to.anchor() == null ? to.logBound() : 0) : from.getLogBound(false);
+        int upperBound =
+                backward ? from.getLogBound(true) : (to.anchor() == null ? to.logBound() : HistoryToken.NO_BOUND);
+        int endPosition = Math.min(reader.access().getEndPosition(), upperBound < 0 ? Integer.MAX_VALUE : upperBound);
+        int stopPosition = to.anchor() == null ? HistoryOrder.NO_ANCHOR : room.findPosition(to.anchor());
+        int anchorPosition = findStartAnchor(order, room);
+        do {
+            IntList positions = order.readPositions(anchorPosition, backward, lowerBound, endPosition, BATCH_LENGTH);
+            for (int position : positions) {
+                exhausted = stopPosition != HistoryOrder.NO_ANCHOR
+                        && isBeyondStop(order.comparePositions(position, stopPosition));
+                if (exhausted || isFull()) {
+                    return true;
+                }
+                addEvent(reader, position);
+                anchorPosition = position;
+                if (System.nanoTime() - startNanos > WorkQueue.TURN_NANOS) {
+                    return false;
+                }
+            }
+            exhausted = positions.size() < BATCH_LENGTH;
+        } while (!exhausted);
+        return true;
+    }
+
+    private void addEvent(RoomReader reader, int position) {
+        RenderedEvent event = reader.readEvent(position);
+        if (event != null
+                && filter.acceptsEvent(event)
+                && filter.acceptsRoom(reader.getRoom().getId())) {
+            events.add(event);
+            byteCount += event.json().length;
+        }
+        scannedCount++;
+        cursor = new HistoryToken(reader.getRoom().getEvent(position).getId(), backward, from.getLogBound(backward));
+    }
+
+    private boolean isFull() {
+        return events.size() >= limit || byteCount >= MAX_PAGE_BYTES || scannedCount >= MAX_SCANNED_EVENTS;
+    }
+
+    /** Returns the event that lies just behind the cursor in the direction of reading. */
+    private int findStartAnchor(HistoryOrder order, Room room) {
+        EventId anchor = cursor.anchor();
+        if (anchor == null) {
+            return HistoryOrder.NO_ANCHOR;
+        }
+        int position = room.findPosition(anchor);
+        if (cursor.beforeAnchor() == backward) {
+            return position;
+        }
+        IntList neighbours = order.readPositions(position, !backward, 0, Integer.MAX_VALUE, 1);
+        return neighbours.isEmpty() ? HistoryOrder.NO_ANCHOR : neighbours.getInt(0);
+    }
+
+    private boolean isBeyondStop(int comparison) {
+        return comparison == 0 ? to.beforeAnchor() != backward : (comparison < 0) == backward;
+    }
+}

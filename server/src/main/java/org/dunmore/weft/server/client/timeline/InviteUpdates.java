@@ -1,0 +1,112 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.federation.RoomGateway;
+import org.jspecify.annotations.Nullable;
+
+/** The invites and knocks in a sync response, and the ends of those that the client was told of. */
+final class InviteUpdates {
+    /** Each takes 48 characters of the sync token. Further invites are sent when the user has answered others. */
+    private static final int MAX_PENDING_INVITES = 64;
+
+    private final Map<RoomId, Integer> knownInvites;
+    private final Map<RoomId, Invite> invites = new LinkedHashMap<>();
+    private final Map<RoomId, Integer> pendingInvites = new LinkedHashMap<>();
+    private final Map<RoomId, Invite> newInvites = new LinkedHashMap<>();
+
+    private record Invite(Membership membership, EventId eventId, Supplier<List<byte[]>> strippedState) {}
+
+    InviteUpdates(Map<RoomId, Integer> knownInvites) {
+        this.knownInvites = knownInvites;
+    }
+
+    /** Adds the viewer's invite or knock in a room that this server holds. */
+    void addLocalInvite(RoomReader reader) {
+        StateEvent member = requireNonNull(reader.access().getMemberEvent());
+        invites.put(
+                reader.getRoom().getId(),
+                new Invite(member.membership(), member.id(), () -> stripState(reader, member)));
+    }
+
+    void addRemoteInvite(RoomGateway.RemoteInvite invite) {
+        invites.put(
+                invite.roomId(),
+                new Invite(
+                        Membership.INVITE,
+                        invite.eventId(),
+                        () -> invite.strippedState().stream()
+                                .filter(EventBody::isState)
+                                .map(body -> EventRenderer.renderStripped(body, false))
+                                .toList()));
+    }
+
+    /** Selects the invites to send, and returns those that the client then knows of. */
+    Map<RoomId, Integer> selectInvites() {
+        int freeCount =
+                MAX_PENDING_INVITES - knownInvites.size() + getEndedRoomIds().size();
+        for (Map.Entry<RoomId, Invite> entry : invites.entrySet()) {
+            Integer knownHash = knownInvites.get(entry.getKey());
+            if (knownHash != null || freeCount-- > 0) {
+                int hash = entry.getValue().eventId.hashCode();
+                pendingInvites.put(entry.getKey(), hash);
+                if (knownHash == null || knownHash != hash) {
+                    newInvites.put(entry.getKey(), entry.getValue());
+                }
+            }
+        }
+        return pendingInvites;
+    }
+
+    /** Returns the rooms for which the client knows of an invite or knock that is no longer pending. */
+    List<RoomId> getEndedRoomIds() {
+        return knownInvites.keySet().stream()
+                .filter(roomId -> !invites.containsKey(roomId))
+                .toList();
+    }
+
+    boolean isEmpty() {
+        return newInvites.isEmpty();
+    }
+
+    void write(JsonOutput output) {
+        for (Membership membership : List.of(Membership.INVITE, Membership.KNOCK)) {
+            output.beginObject(membership.getJsonValue());
+            newInvites.forEach((roomId, invite) -> {
+                if (invite.membership == membership) {
+                    output.beginObject(roomId.toString())
+                            .writeEvents(membership.getJsonValue() + "_state", invite.strippedState.get())
+                            .endObject();
+                }
+            });
+            output.endObject();
+        }
+    }
+
+    private static List<byte[]> stripState(RoomReader reader, StateEvent member) {
+        RoomState state = reader.getRoom().getCurrentState();
+        ViewDependencies dependencies = reader.view().createDependencies();
+        Stream<@Nullable StateEvent> description =
+                StateUpdate.DESCRIPTION_TYPES.stream().map(type -> state.get(type, ""));
+        return Stream.concat(description, Stream.of(state.get(EventTypes.MEMBER, member.sender()), member))
+                .filter(Objects::nonNull)
+                .distinct()
+                .map(event -> reader.view().showAcceptedEvent(event.position(), dependencies))
+                .map(shown -> EventRenderer.renderStripped(shown.body(), shown.redaction() != null))
+                .toList();
+    }
+}

@@ -1,0 +1,118 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/** Writes JSON from parts that are already rendered, which a generator of Jackson would decode and encode again. */
+final class JsonOutput {
+    private final ByteWriter bytes;
+    private boolean needsComma;
+
+    JsonOutput(int initialCapacity) {
+        bytes = new ByteWriter(initialCapacity);
+    }
+
+    ByteWriter getBytes() {
+        return bytes;
+    }
+
+    JsonOutput beginObject() {
+        return begin('{');
+    }
+
+    JsonOutput beginObject(String name) {
+        return writeName(name).begin('{');
+    }
+
+    JsonOutput endObject() {
+        return end('}');
+    }
+
+    JsonOutput beginArray() {
+        return begin('[');
+    }
+
+    JsonOutput beginArray(String name) {
+        return writeName(name).begin('[');
+    }
+
+    JsonOutput endArray() {
+        return end(']');
+    }
+
+    /** Writes a property name that needs no escaping. */
+    JsonOutput writeName(String name) {
+        beginValue()
+                .writeByte('"')
+                .writeBytes(name.getBytes(UTF_8))
+                .writeByte('"')
+                .writeByte(':');
+        needsComma = false;
+        return this;
+    }
+
+    /** Writes a property name of any characters. */
+    JsonOutput writeEscapedName(String name) {
+        writeString(name);
+        bytes.writeByte(':');
+        needsComma = false;
+        return this;
+    }
+
+    JsonOutput writeString(String value) {
+        beginValue()
+                .writeByte('"')
+                .writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(value))
+                .writeByte('"');
+        return this;
+    }
+
+    JsonOutput writeString(String name, String value) {
+        return writeName(name).writeString(value);
+    }
+
+    JsonOutput writeNumber(String name, long value) {
+        return writeName(name).writeRaw(Long.toString(value).getBytes(UTF_8));
+    }
+
+    JsonOutput writeBoolean(String name, boolean value) {
+        return writeName(name).writeRaw(Boolean.toString(value).getBytes(UTF_8));
+    }
+
+    /** Writes {@code json}, which must be one valid value. */
+    JsonOutput writeRaw(byte[] json) {
+        beginValue().writeBytes(json);
+        return this;
+    }
+
+    /** Writes {@code "name":{"events":[...]}}. */
+    JsonOutput writeEvents(String name, List<byte[]> events) {
+        beginObject(name).beginArray("events");
+        events.forEach(this::writeRaw);
+        return endArray().endObject();
+    }
+
+    /** Writes the separator that a value needs, and returns the buffer for the caller to append that value. */
+    ByteWriter beginValue() {
+        if (needsComma) {
+            bytes.writeByte(',');
+        }
+        needsComma = true;
+        return bytes;
+    }
+
+    private JsonOutput begin(char bracket) {
+        beginValue().writeByte(bracket);
+        needsComma = false;
+        return this;
+    }
+
+    private JsonOutput end(char bracket) {
+        bytes.writeByte(bracket);
+        needsComma = true;
+        return this;
+    }
+}

@@ -1,0 +1,14 @@
+package org.dunmore.weft.server.client.timeline;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client event without {@code room_id} and without a transaction ID, and what filters need of it.
+ *
+ * @param json an object whose last property is a non-empty {@code unsigned} object
+ * @param position the event's log position, or {@link #SYNTHETIC}
+ */
+record RenderedEvent(
+        int position, String sender, String type, @Nullable String stateKey, boolean hasUrl, byte[] json) {
+    static final int SYNTHETIC = -1;
+}

@@ -1,0 +1,88 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ViewDependencies;
+import org.jspecify.annotations.Nullable;
+
+/** One device's view of one room. Its {@code access} is valid within one task of the event loop. */
+record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadAccess access) {
+    Room getRoom() {
+        return view.getRoom();
+    }
+
+    RoomState getReadableState() {
+        return getRoom().getState(access.getStateFrontier());
+    }
+
+    boolean isForgotten() {
+        return !access.isJoined() && services.userData().isForgotten(viewer.userId(), getRoom());
+    }
+
+    /** Returns the event at {@code position}, or null if this viewer's timelines do not show it. */
+    @Nullable
+    RenderedEvent readEvent(int position) {
+        return access.canSee(position) ? services.renderCache().getEvent(view, position) : null;
+    }
+
+    /** Returns an event of a state that this viewer may read, even if timelines do not show it. */
+    RenderedEvent readStateEvent(int position) {
+        RenderedEvent event = services.renderCache().getEvent(view, position);
+        if (event != null) {
+            return event;
+        }
+        ViewDependencies dependencies = view.createDependencies();
+        return EventRenderer.renderEvent(view, view.showAcceptedEvent(position, dependencies), dependencies);
+    }
+
+    /** Returns whether clients get {@code event} as state. They would apply a redaction without checking it. */
+    static boolean isServedState(StateEvent event) {
+        return !event.type().equals(EventTypes.REDACTION);
+    }
+
+    /** Writes {@code event} as /sync has it, and returns whether it is the same for every viewer. */
+    boolean writeSyncEvent(RenderedEvent event, JsonOutput output) {
+        return writeProperties(event, output.beginValue().writeByte('{'));
+    }
+
+    /** Writes {@code event} with its {@code room_id}. */
+    void writeRoomEvent(RenderedEvent event, JsonOutput output) {
+        writeProperties(
+                event,
+                output.beginValue().writeBytes(("{\"room_id\":\"" + getRoom().getId() + "\",").getBytes(UTF_8)));
+    }
+
+    void writeRoomEvents(String name, List<RenderedEvent> events, JsonOutput output) {
+        output.beginArray(name);
+        events.forEach(event -> writeRoomEvent(event, output));
+        output.endArray();
+    }
+
+    private boolean writeProperties(RenderedEvent event, ByteWriter bytes) {
+        byte[] json = event.json();
+        String transactionId =
+                event.position() != RenderedEvent.SYNTHETIC && event.sender().equals(viewer.userId())
+                        ? services.userData().findTransactionId(viewer, getRoom(), event.position())
+                        : null;
+        if (transactionId == null) {
+            bytes.writeBytes(json, 1, json.length - 1);
+            return true;
+        }
+        JsonOutput suffix = new JsonOutput(64)
+                .writeString("transaction_id", transactionId)
+                .endObject()
+                .endObject();
+        bytes.writeBytes(json, 1, json.length - 3)
+                .writeByte(',')
+                .writeBytes(suffix.getBytes().toByteArray());
+        return false;
+    }
+}

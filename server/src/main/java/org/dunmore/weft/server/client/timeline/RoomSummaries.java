@@ -1,0 +1,62 @@
+package org.dunmore.weft.server.client.timeline;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+
+/** The member counts and heroes of each room's current state, for clients that load members lazily. */
+final class RoomSummaries {
+    private static final int HERO_COUNT = 5;
+
+    private final Int2ObjectMap<Summary> summariesByRoomNumber = new Int2ObjectOpenHashMap<>();
+
+    /** {@code firstMembers} has one more user than there are heroes, because the viewer is not one. */
+    record Summary(int frontier, int joinedCount, int invitedCount, List<String> firstMembers) {
+        List<String> getHeroes(Viewer viewer) {
+            return firstMembers.stream()
+                    .filter(userId -> !userId.equals(viewer.userId()))
+                    .limit(HERO_COUNT)
+                    .toList();
+        }
+
+        void write(Viewer viewer, JsonOutput output) {
+            output.beginObject("summary")
+                    .writeNumber("m.joined_member_count", joinedCount)
+                    .writeNumber("m.invited_member_count", invitedCount);
+            output.beginArray("m.heroes");
+            getHeroes(viewer).forEach(output::writeString);
+            output.endArray().endObject();
+        }
+    }
+
+    Summary getSummary(Room room) {
+        Summary summary = summariesByRoomNumber.get(room.getNumber());
+        if (summary == null || summary.frontier != room.getCurrentFrontier()) {
+            summary = computeSummary(room);
+            summariesByRoomNumber.put(room.getNumber(), summary);
+        }
+        return summary;
+    }
+
+    private static Summary computeSummary(Room room) {
+        List<StateEvent> members = new ArrayList<>();
+        List<StateEvent> formerMembers = new ArrayList<>();
+        room.getCurrentState().forEach(event -> {
+            switch (event.membership()) {
+                case JOIN, INVITE -> members.add(event);
+                case LEAVE, BAN -> formerMembers.add(event);
+                case NONE, KNOCK -> {}
+            }
+        });
+        int joinedCount = (int) members.stream()
+                .filter(event -> event.membership() == Membership.JOIN)
+                .count();
+        List<String> firstMembers = (members.size() > 1 ? members : formerMembers)
+                .stream().limit(HERO_COUNT + 1).map(StateEvent::stateKey).toList();
+        return new Summary(room.getCurrentFrontier(), joinedCount, members.size() - joinedCount, firstMembers);
+    }
+}

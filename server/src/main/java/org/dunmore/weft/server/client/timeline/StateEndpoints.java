@@ -1,0 +1,97 @@
+package org.dunmore.weft.server.client.timeline;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints that read a room's state: /state, /members and /joined_members. */
+final class StateEndpoints {
+    private final TimelineServices services;
+
+    StateEndpoints(TimelineServices services) {
+        this.services = services;
+    }
+
+    Response getState(Request request) {
+        RoomReader reader = services.openReader(request);
+        return StateStream.streamEvents(
+                request,
+                reader,
+                new JsonOutput(4096).beginArray(),
+                "]",
+                StateStream.selectEvents(reader.getReadableState(), _ -> true));
+    }
+
+    Response getStateEvent(Request request) {
+        RoomReader reader = services.openReader(request);
+        String stateKey = Objects.requireNonNullElse(request.findPathParameter("stateKey"), "");
+        StateEvent event = reader.getReadableState().get(request.getPathParameter("eventType"), stateKey);
+        if (event == null || !RoomReader.isServedState(event)) {
+            throw MatrixException.notFound("the room's state has no event with this type and state key");
+        }
+        if (!"event".equals(request.findQueryParameter("format"))) {
+            return Response.json(readContent(reader, event));
+        }
+        JsonOutput output = new JsonOutput(512);
+        reader.writeRoomEvent(reader.readStateEvent(event.position()), output);
+        return Response.json(output.getBytes().toByteArray());
+    }
+
+    /** Ignores {@code at}: the readable state is at least as new, and /sync will bring the client to it. */
+    Response getMembers(Request request) {
+        RoomReader reader = services.openReader(request);
+        Membership included = parseMembership(request, "membership");
+        Membership excluded = parseMembership(request, "not_membership");
+        // Given both, the specification asks for the members that satisfy either.
+        Predicate<Membership> isSelected = membership -> excluded == Membership.NONE
+                ? included == Membership.NONE || membership == included
+                : membership != excluded || membership == included;
+        List<StateEvent> members = StateStream.selectEvents(
+                reader.getReadableState(),
+                event -> event.type().equals(EventTypes.MEMBER) && isSelected.test(event.membership()));
+        return StateStream.streamEvents(
+                request, reader, new JsonOutput(4096).beginObject().beginArray("chunk"), "]}", members);
+    }
+
+    Response getJoinedMembers(Request request) {
+        RoomReader reader = services.openReader(request);
+        if (!reader.access().isJoined()) {
+            throw MatrixException.forbidden("the user is not joined to this room");
+        }
+        JsonOutput output = new JsonOutput(4096).beginObject().beginObject("joined");
+        List<StateEvent> members =
+                StateStream.selectEvents(reader.getReadableState(), event -> event.membership() == Membership.JOIN);
+        return StateStream.streamValues(request, output, "}}", members, member -> {
+            JsonNode content = readContent(reader, member);
+            ObjectNode profile = Json.MAPPER.createObjectNode();
+            profile.put("display_name", content.path("displayname").stringValue(null));
+            profile.put("avatar_url", content.path("avatar_url").stringValue(null));
+            output.writeEscapedName(member.stateKey()).writeRaw(Json.MAPPER.writeValueAsBytes(profile));
+        });
+    }
+
+    private static JsonNode readContent(RoomReader reader, StateEvent event) {
+        return Json.MAPPER
+                .readTree(reader.readStateEvent(event.position()).json())
+                .path("content");
+    }
+
+    private static Membership parseMembership(Request request, String parameterName) {
+        String text = request.findQueryParameter(parameterName);
+        Membership membership = text == null ? Membership.NONE : Membership.parse(text);
+        if (text != null && membership == Membership.NONE) {
+            throw MatrixException.invalidParameter(
+                    "query parameter " + parameterName + " must be join, invite, knock, leave or ban");
+        }
+        return membership;
+    }
+}

@@ -1,0 +1,102 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+
+/** A response that lists state events. A room's state has no size limit, so it is rendered as the socket takes it. */
+final class StateStream implements Response.ChunkSource {
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private final JsonOutput output;
+    private final String suffix;
+    private final Iterator<StateEvent> events;
+    private final Consumer<StateEvent> eventWriter;
+    private final @Nullable GzipWriter gzip;
+    private boolean finished;
+
+    private StateStream(
+            JsonOutput output,
+            String suffix,
+            List<StateEvent> events,
+            Consumer<StateEvent> eventWriter,
+            boolean compress) {
+        this.output = output;
+        this.suffix = suffix;
+        this.events = events.iterator();
+        this.eventWriter = eventWriter;
+        gzip = compress ? new GzipWriter() : null;
+    }
+
+    /** Returns the served events of {@code state} that match, in log order, in which they are cheapest to read. */
+    static List<StateEvent> selectEvents(RoomState state, Predicate<StateEvent> predicate) {
+        List<StateEvent> events = new ArrayList<>();
+        state.forEach(event -> {
+            if (RoomReader.isServedState(event) && predicate.test(event)) {
+                events.add(event);
+            }
+        });
+        events.sort(Comparator.comparingInt(StateEvent::position));
+        return events;
+    }
+
+    /** Returns a response with the content of {@code output}, then {@code events}, then {@code suffix}. */
+    static Response streamEvents(
+            Request request, RoomReader reader, JsonOutput output, String suffix, List<StateEvent> events) {
+        return streamValues(
+                request,
+                output,
+                suffix,
+                events,
+                event -> reader.writeRoomEvent(reader.readStateEvent(event.position()), output));
+    }
+
+    /** Like {@link #streamEvents}, with what {@code eventWriter} writes to {@code output} for each event. */
+    static Response streamValues(
+            Request request,
+            JsonOutput output,
+            String suffix,
+            List<StateEvent> events,
+            Consumer<StateEvent> eventWriter) {
+        boolean compress = request.acceptsGzip();
+        Response response =
+                Response.stream("application/json", new StateStream(output, suffix, events, eventWriter, compress));
+        return compress ? response.withHeader("content-encoding", "gzip") : response;
+    }
+
+    @Override
+    public byte @Nullable [] readChunk() {
+        if (finished) {
+            return null;
+        }
+        ByteWriter bytes = output.getBytes();
+        while (events.hasNext() && bytes.size() < CHUNK_BYTES) {
+            eventWriter.accept(events.next());
+        }
+        finished = !events.hasNext();
+        if (finished) {
+            bytes.writeBytes(suffix.getBytes(UTF_8));
+        }
+        byte[] chunk = bytes.toByteArray();
+        bytes.clear();
+        if (gzip == null) {
+            return chunk;
+        }
+        gzip.writePart(chunk, 0, chunk.length);
+        if (finished) {
+            gzip.writeTrailer();
+        }
+        return gzip.takeOutput();
+    }
+}

@@ -1,0 +1,225 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state section of one room in a sync response.
+ *
+ * <p>It moves the client towards the state that the user may read now, but never ahead of the timeline: an event of
+ * that state which lies beyond the page arrives with its own page. So a backlog needs no resolution of earlier states.
+ */
+final class StateUpdate {
+    /** More state than this follows in the next responses. */
+    private static final int MAX_BYTES = 1 << 20;
+
+    /** The types that describe a room. They are sent first, whatever the size of the rest. */
+    static final List<String> DESCRIPTION_TYPES = List.of(
+            EventTypes.CREATE,
+            EventTypes.JOIN_RULES,
+            "m.room.name",
+            "m.room.avatar",
+            "m.room.topic",
+            "m.room.canonical_alias",
+            "m.room.encryption");
+
+    private final RoomReader reader;
+    private final SyncOptions options;
+    private final Room room;
+    private final RoomState target;
+    private final NavigableMap<Integer, StateEvent> eventsByPosition = new TreeMap<>();
+    private final Map<List<String>, Integer> removedPositionsByKey = new LinkedHashMap<>();
+    private final List<RenderedEvent> renderedEvents = new ArrayList<>();
+    private int correctionPosition = RoomCursor.NONE;
+    private int resumePosition = RoomCursor.NONE;
+
+    StateUpdate(RoomReader reader, SyncOptions options) {
+        this.reader = reader;
+        this.options = options;
+        room = reader.getRoom();
+        target = reader.getReadableState();
+    }
+
+    /** Adds the state below {@code endPosition} that a client with {@code cursor} lacks. */
+    void addMissingState(RoomCursor.StateCursor cursor, int endPosition) {
+        if (cursor.frontier() != reader.access().getStateFrontier()) {
+            boolean skipsMembers = options.state().lazyLoadMembers() && cursor.frontier() == StateGraph.EMPTY_FRONTIER;
+            target.forEachDifference(room.getState(cursor.frontier()), (oldEvent, newEvent) -> {
+                StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
+                if (newEvent == null) {
+                    removedPositionsByKey.put(List.of(changed.type(), changed.stateKey()), changed.position());
+                } else if (changed.position() < endPosition
+                        && (!skipsMembers || !changed.type().equals(EventTypes.MEMBER) || isEssential(changed))) {
+                    addEvent(changed);
+                }
+            });
+        }
+        if (cursor.resumePosition() != RoomCursor.NONE) {
+            target.forEach(event -> {
+                if (event.position() >= cursor.resumePosition() && event.position() < endPosition) {
+                    addEvent(event);
+                }
+            });
+        }
+        if (cursor.correctionPosition() != RoomCursor.NONE) {
+            visitStateEvents(cursor.correctionPosition(), endPosition, (event, winner) -> {
+                if (winner == null) {
+                    EventBody body = event.getBody();
+                    removedPositionsByKey.put(
+                            List.of(body.type(), requireNonNull(body.stateKey())), event.getPosition());
+                } else if (winner.position() != event.getPosition() && winner.position() < endPosition) {
+                    addEvent(winner);
+                }
+            });
+        }
+    }
+
+    /** Accounts for the state events in a range of the log, of which the client gets {@code timeline}. */
+    void addPage(int startPosition, int endPosition, List<RenderedEvent> timeline) {
+        IntSet shownPositions = collectStatePositions(timeline);
+        visitStateEvents(startPosition, endPosition, (event, winner) -> {
+            int position = event.getPosition();
+            if (winner != null && winner.position() == position) {
+                if (options.useStateAfter() || !shownPositions.contains(position)) {
+                    addEvent(winner);
+                }
+            } else if (correctionPosition == RoomCursor.NONE
+                    && shownPositions.contains(position)
+                    && !options.useStateAfter()) {
+                boolean winnerFollows = winner != null
+                        && winner.position() > position
+                        && (winner.position() >= endPosition || shownPositions.contains(winner.position()));
+                correctionPosition = winnerFollows ? RoomCursor.NONE : position;
+            }
+        });
+    }
+
+    /**
+     * Returns how many leading events of {@code window} must be dropped, so that applying the rest in order leaves no
+     * event in the client's state that lost in state resolution.
+     */
+    int countMisleadingEvents(List<RenderedEvent> window, int endPosition) {
+        Set<List<String>> laterKeys = new HashSet<>();
+        for (int index = window.size() - 1; index >= 0 && !options.useStateAfter(); index--) {
+            RenderedEvent event = window.get(index);
+            String stateKey = event.stateKey();
+            if (stateKey != null && laterKeys.add(List.of(event.type(), stateKey))) {
+                StateEvent winner = target.get(event.type(), stateKey);
+                if (winner == null || (winner.position() != event.position() && winner.position() < endPosition)) {
+                    return index + 1;
+                }
+            }
+        }
+        return 0;
+    }
+
+    /** Replaces the events that {@code window} delivers with those that they replaced. */
+    void rewindWindow(List<RenderedEvent> window) {
+        IntSet shownPositions = collectStatePositions(options.useStateAfter() ? List.of() : window);
+        for (int position : shownPositions) {
+            StateEvent event = eventsByPosition.remove(position);
+            while (event != null && shownPositions.contains(event.position())) {
+                event = event.getReplacedEvent();
+            }
+            if (event != null) {
+                addEvent(event);
+            }
+        }
+    }
+
+    /** Adds the member events below {@code endPosition} of users whom a lazily loading client is about to show. */
+    void addMembers(Collection<String> userIds, int endPosition) {
+        for (String userId : userIds) {
+            StateEvent member = target.get(EventTypes.MEMBER, userId);
+            if (member != null && member.position() < endPosition) {
+                addEvent(member);
+            }
+        }
+    }
+
+    /** Renders the added events, and returns the cursor of a client that has received them. */
+    RoomCursor.StateCursor renderEvents() {
+        int byteCount = 0;
+        for (StateEvent event : eventsByPosition.values()) {
+            if (byteCount < MAX_BYTES || isEssential(event)) {
+                RenderedEvent rendered = reader.readStateEvent(event.position());
+                byteCount += rendered.json().length;
+                addRenderedEvent(rendered);
+            } else if (resumePosition == RoomCursor.NONE) {
+                resumePosition = event.position();
+            }
+        }
+        removedPositionsByKey.forEach((key, position) -> {
+            if (!key.getFirst().equals(EventTypes.REDACTION)) {
+                addRenderedEvent(EventRenderer.renderRemoval(room.getEvent(position)));
+            }
+        });
+        return new RoomCursor.StateCursor(
+                reader.access().getStateFrontier(), room.getLength(), correctionPosition, resumePosition);
+    }
+
+    List<RenderedEvent> getRenderedEvents() {
+        return renderedEvents;
+    }
+
+    private void addEvent(StateEvent event) {
+        if (RoomReader.isServedState(event)) {
+            eventsByPosition.put(event.position(), event);
+        }
+    }
+
+    private void addRenderedEvent(RenderedEvent event) {
+        if (options.state().acceptsEvent(event) && options.state().acceptsRoom(room.getId())) {
+            renderedEvents.add(event);
+        }
+    }
+
+    private boolean isEssential(StateEvent event) {
+        return event.type().equals(EventTypes.MEMBER)
+                ? event.stateKey().equals(reader.viewer().userId())
+                : event.stateKey().isEmpty()
+                        && (event.type().equals(EventTypes.POWER_LEVELS) || DESCRIPTION_TYPES.contains(event.type()));
+    }
+
+    /** Visits each accepted state event of a range with the target state's event for the same key. */
+    private void visitStateEvents(
+            int startPosition, int endPosition, BiConsumer<StoredEvent, @Nullable StateEvent> visitor) {
+        for (int position = startPosition; position < endPosition; position++) {
+            StoredEvent event = room.getEvent(position);
+            if (event.isState() && event.isAccepted()) {
+                EventBody body = event.getBody();
+                visitor.accept(event, target.get(body.type(), requireNonNull(body.stateKey())));
+            }
+        }
+    }
+
+    private static IntSet collectStatePositions(List<RenderedEvent> events) {
+        IntSet positions = new IntOpenHashSet(0);
+        for (RenderedEvent event : events) {
+            if (event.stateKey() != null) {
+                positions.add(event.position());
+            }
+        }
+        return positions;
+    }
+}

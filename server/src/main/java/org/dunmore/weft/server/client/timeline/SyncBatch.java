@@ -1,0 +1,236 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to answer a sync request: what the client lacks, up to the limits of one response. */
+final class SyncBatch {
+    /** About 1,500 messages, which take a few milliseconds to render and 5 s to send at 256 kbit/s. */
+    private static final int PAGE_BYTES = 512 << 10;
+
+    /** Rooms that are new to the client wait for the next response once this size or time is reached. */
+    private static final int WINDOW_BYTES = 2 << 20;
+
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private final TimelineServices services;
+    private final Viewer viewer;
+    private final SyncOptions options;
+    private final SyncToken since;
+    private final boolean isInitial;
+    private final long startNanos = System.nanoTime();
+    private final InviteUpdates invites;
+    private final Map<Integer, RoomCursor> cursors = new LinkedHashMap<>();
+    private final List<Page> pages = new ArrayList<>();
+    private final List<Window> windows = new ArrayList<>();
+    private final List<RoomUpdate> joinedRooms = new ArrayList<>();
+    private final List<RoomUpdate> leftRooms = new ArrayList<>();
+
+    /** The rooms that end with the user's member event alone, because the user may read nothing else. */
+    private final Map<RoomId, RenderedEvent> closedRooms = new LinkedHashMap<>();
+
+    /** The rooms for which no invite is reported, because they are or will be in another section. */
+    private final Set<RoomId> memberRoomIds = new HashSet<>();
+
+    private final List<byte[]> accountData;
+    private final SyncToken nextToken;
+    private long latestJoinTimestamp;
+    private int byteCount;
+    private boolean hasBacklog;
+
+    private record Page(RoomReader reader, RoomCursor cursor, long streamPosition) {
+        int countBacklog() {
+            return reader.access().getEndPosition() - cursor.position();
+        }
+    }
+
+    private record Window(RoomReader reader, int endPosition) {}
+
+    /** {@code sinceToken} is null in an initial sync. */
+    SyncBatch(TimelineServices services, Viewer viewer, SyncOptions options, @Nullable SyncToken sinceToken) {
+        this.services = services;
+        this.viewer = viewer;
+        this.options = options;
+        isInitial = sinceToken == null;
+        since = Objects.requireNonNullElse(sinceToken, SyncToken.EMPTY);
+        invites = new InviteUpdates(since.invites());
+        latestJoinTimestamp = since.latestJoinTimestamp();
+        Set<Room> rooms = new LinkedHashSet<>(services.memberships().getRooms(viewer.userId()));
+        since.cursors()
+                .keySet()
+                .forEach(number -> rooms.add(requireNonNull(services.rooms().findRoom(number))));
+        rooms.stream().filter(room -> options.room().acceptsRoom(room.getId())).forEach(this::planRoom);
+        readPages();
+        readWindows();
+        readRemoteInvites();
+        long streamPosition = services.userData().getStreamPosition();
+        accountData = streamPosition == since.streamPosition() && !isInitial
+                ? List.of()
+                : options.accountData()
+                        .selectByType(
+                                services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
+        nextToken = new SyncToken(
+                latestJoinTimestamp, since.replayTimestamp(), streamPosition, cursors, invites.selectInvites());
+    }
+
+    SyncToken getNextToken() {
+        return nextToken;
+    }
+
+    /** Returns whether a request with {@link #getNextToken} would find work without a new event. */
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    boolean isEmpty() {
+        return joinedRooms.isEmpty()
+                && leftRooms.isEmpty()
+                && closedRooms.isEmpty()
+                && invites.isEmpty()
+                && accountData.isEmpty();
+    }
+
+    Response toResponse() {
+        SyncOutput syncOutput = new SyncOutput(byteCount + byteCount / 64 + 1024, options.acceptsGzip());
+        JsonOutput output = syncOutput.getJson().beginObject();
+        output.writeString("next_batch", services.tokens().formatToken(nextToken, viewer))
+                .writeEvents("account_data", accountData);
+        output.beginObject("rooms").beginObject("join");
+        joinedRooms.forEach(update -> update.write(syncOutput));
+        output.endObject().beginObject("leave");
+        leftRooms.forEach(update -> update.write(syncOutput));
+        closedRooms.forEach((roomId, event) -> output.beginObject(roomId.toString())
+                .writeEvents("timeline", List.of(event.json()))
+                .writeEvents(
+                        options.useStateAfter() ? "state_after" : "state",
+                        options.useStateAfter() ? List.of(event.json()) : List.of())
+                .endObject());
+        invites.write(output.endObject());
+        output.endObject().endObject();
+        return syncOutput.toResponse();
+    }
+
+    private void planRoom(Room room) {
+        RoomReader reader = services.openReader(viewer, room);
+        ReadAccess access = reader.access();
+        RoomCursor cursor = since.cursors().get(room.getNumber());
+        StateEvent join = access.findLatestJoin();
+        if (join != null) {
+            latestJoinTimestamp = Math.max(latestJoinTimestamp, join.timestamp());
+        }
+        boolean isPending = access.getMembership() == Membership.INVITE || access.getMembership() == Membership.KNOCK;
+        if (cursor != null && join == null) {
+            closeRoom(room.getId());
+            hasBacklog |= isPending;
+        } else if (cursor != null) {
+            pages.add(new Page(reader, options.fullState() ? cursor.forgetState() : cursor, since.streamPosition()));
+        } else if (join != null && !isInitial && join.timestamp() > since.latestJoinTimestamp()) {
+            // The window ends with a new join, and everything after it follows in pages.
+            windows.add(new Window(reader, join.position() + 1));
+        } else if (join != null && access.isJoined() && join.timestamp() <= since.replayTimestamp()) {
+            pages.add(new Page(reader, RoomCursor.START, 0));
+        } else if (access.isJoined()
+                || (isInitial && options.includeLeave() && join != null && !isPending && !reader.isForgotten())) {
+            windows.add(new Window(reader, access.getEndPosition()));
+        } else {
+            if (isPending) {
+                invites.addLocalInvite(reader);
+            }
+            return;
+        }
+        memberRoomIds.add(room.getId());
+    }
+
+    /** Serves the shortest backlogs first, and divides what they leave among the rest. */
+    private void readPages() {
+        pages.sort(Comparator.comparingInt(Page::countBacklog));
+        int remainingCount = pages.size();
+        for (Page page : pages) {
+            RoomUpdate update = new RoomUpdate(page.reader, options);
+            update.readPage(
+                    page.cursor,
+                    Math.max(0, PAGE_BYTES - byteCount) / remainingCount--,
+                    startNanos + PAGE_NANOS,
+                    since.replayTimestamp() > 0);
+            update.readUserData(page.streamPosition);
+            addUpdate(page.reader, update);
+        }
+    }
+
+    private void readWindows() {
+        for (Window window : windows) {
+            if (byteCount < WINDOW_BYTES
+                    && System.nanoTime() - startNanos < WINDOW_NANOS
+                    && window.reader.view().getOrder().indexSlice()) {
+                RoomUpdate update = new RoomUpdate(window.reader, options);
+                update.readWindow(window.endPosition);
+                update.readUserData(0);
+                addUpdate(window.reader, update);
+            } else {
+                hasBacklog = true;
+                latestJoinTimestamp = isInitial ? latestJoinTimestamp : since.latestJoinTimestamp();
+            }
+        }
+    }
+
+    private void addUpdate(RoomReader reader, RoomUpdate update) {
+        byteCount += update.getByteCount();
+        hasBacklog |= update.hasBacklog();
+        boolean reachedEnd = update.getCursor().position() >= reader.access().getEndPosition();
+        if (!reader.access().isJoined() && reachedEnd) {
+            update.addFinalMembership();
+            leftRooms.add(update);
+            return;
+        }
+        cursors.put(reader.getRoom().getNumber(), update.getCursor());
+        if (!update.isEmpty()) {
+            joinedRooms.add(update);
+        }
+    }
+
+    private void readRemoteInvites() {
+        for (RoomGateway.RemoteInvite invite : services.gateway().getInvites(viewer.userId())) {
+            if (!memberRoomIds.contains(invite.roomId()) && options.room().acceptsRoom(invite.roomId())) {
+                invites.addRemoteInvite(invite);
+            }
+        }
+        invites.getEndedRoomIds().stream()
+                .filter(roomId -> !memberRoomIds.contains(roomId))
+                .forEach(this::closeRoom);
+    }
+
+    private void closeRoom(RoomId roomId) {
+        Room room = services.rooms().findRoom(roomId);
+        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, viewer.userId());
+        closedRooms.put(
+                roomId,
+                room != null
+                                && member != null
+                                && (member.membership() == Membership.LEAVE || member.membership() == Membership.BAN)
+                        ? services.openReader(viewer, room).readStateEvent(member.position())
+                        : EventRenderer.renderLeave(
+                                viewer.userId(),
+                                roomId + viewer.userId() + since.invites().get(roomId),
+                                since.latestJoinTimestamp()));
+    }
+}

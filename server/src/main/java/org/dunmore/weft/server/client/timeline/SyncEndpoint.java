@@ -1,0 +1,198 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Long-polling /sync: keeps requests that have nothing to report, and wakes those that a change concerns. */
+final class SyncEndpoint {
+    private static final int MAX_TIMEOUT_MILLIS = 300_000;
+
+    /** A request that is further behind than this many events waits with the bulk tasks. */
+    private static final int MAX_LIVE_BACKLOG = RenderCache.CHUNK_LENGTH;
+
+    private final TimelineServices services;
+    private final EventLoop eventLoop;
+    private final Map<String, Set<Poll>> pollsByUser = new HashMap<>();
+    private final Map<Integer, Set<Poll>> pollsByRoomNumber = new HashMap<>();
+    private boolean membershipUpdateQueued;
+
+    SyncEndpoint(TimelineServices services, EventLoop eventLoop) {
+        this.services = services;
+        this.eventLoop = eventLoop;
+    }
+
+    CompletableFuture<Response> getSync(Request request) {
+        Viewer viewer = services.userData().authenticate(request);
+        String since = request.findQueryParameter("since");
+        Poll poll = new Poll(
+                request,
+                viewer,
+                SyncOptions.fromRequest(request, viewer, services.userData()),
+                since == null || since.isEmpty() ? null : services.tokens().parseToken(since, viewer, "since"),
+                request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
+        request.setDisconnectListener(poll::close);
+        poll.wake();
+        return poll.response;
+    }
+
+    void wakeUser(String userId) {
+        wakePolls(pollsByUser.get(userId));
+    }
+
+    void wakeRoom(Room room) {
+        wakePolls(pollsByRoomNumber.get(room.getNumber()));
+    }
+
+    /** Wakes the room's members, and later the users whose membership the new events changed. */
+    void handleAppend(Room room) {
+        wakeRoom(room);
+        if (!membershipUpdateQueued && !pollsByUser.isEmpty()) {
+            membershipUpdateQueued = true;
+            services.workQueue().addLiveTask(() -> {
+                membershipUpdateQueued = false;
+                services.memberships().update();
+            });
+        }
+    }
+
+    private static void wakePolls(@Nullable Set<Poll> polls) {
+        if (polls != null) {
+            List.copyOf(polls).forEach(Poll::wake);
+        }
+    }
+
+    private static <K> void removePoll(Map<K, Set<Poll>> pollsByKey, K key, Poll poll) {
+        pollsByKey.computeIfPresent(key, (_, polls) -> polls.remove(poll) && polls.isEmpty() ? null : polls);
+    }
+
+    /** One request. It is either in the work queue or registered for its user and rooms. */
+    private final class Poll {
+        final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final Request request;
+        private final Viewer viewer;
+        private final SyncOptions options;
+        private final long deadlineNanos;
+
+        /** Advances past events that the client is not shown. */
+        private @Nullable SyncToken token;
+
+        private @Nullable Future<?> timer;
+        private boolean registered;
+        private boolean closed;
+
+        Poll(Request request, Viewer viewer, SyncOptions options, @Nullable SyncToken token, int timeoutMillis) {
+            this.request = request;
+            this.viewer = viewer;
+            this.options = options;
+            this.token = token;
+            deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        }
+
+        void wake() {
+            unregister();
+            if (isFarBehind()) {
+                services.workQueue().addBulkTask(this::tryResponding);
+            } else {
+                services.workQueue().addLiveTask(this::tryResponding);
+            }
+        }
+
+        void close() {
+            closed = true;
+            unregister();
+        }
+
+        private boolean isFarBehind() {
+            if (token == null || options.fullState()) {
+                return true;
+            }
+            int backlog = 0;
+            for (Map.Entry<Integer, RoomCursor> entry : token.cursors().entrySet()) {
+                backlog += requireNonNull(services.rooms().findRoom(entry.getKey()))
+                                .getLength()
+                        - entry.getValue().position();
+            }
+            return backlog > MAX_LIVE_BACKLOG;
+        }
+
+        private void tryResponding() {
+            if (closed) {
+                return;
+            }
+            try {
+                if (timer != null) {
+                    // The access token may have been revoked during the wait.
+                    services.userData().authenticate(request);
+                }
+                if (token == null && !indexJoinedRooms()) {
+                    services.workQueue().addBulkTask(this::tryResponding);
+                } else {
+                    handleBatch(new SyncBatch(services, viewer, options, token));
+                }
+            } catch (RuntimeException e) {
+                response.completeExceptionally(e);
+            }
+        }
+
+        private boolean indexJoinedRooms() {
+            long startNanos = System.nanoTime();
+            for (Room room : services.memberships().getJoinedRooms(viewer.userId())) {
+                HistoryOrder order = services.views().getView(room).getOrder();
+                if (order.getBacklog() > MAX_LIVE_BACKLOG
+                        && (System.nanoTime() - startNanos > WorkQueue.TURN_NANOS || !order.indexSlice())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private void handleBatch(SyncBatch batch) {
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (token == null
+                    || options.fullState()
+                    || !batch.isEmpty()
+                    || (remainingNanos <= 0 && !batch.hasBacklog())) {
+                response.complete(batch.toResponse());
+                return;
+            }
+            token = batch.getNextToken();
+            if (batch.hasBacklog()) {
+                services.workQueue().addBulkTask(this::tryResponding);
+                return;
+            }
+            registered = true;
+            pollsByUser
+                    .computeIfAbsent(viewer.userId(), _ -> new LinkedHashSet<>(2))
+                    .add(this);
+            token.cursors()
+                    .keySet()
+                    .forEach(number -> pollsByRoomNumber
+                            .computeIfAbsent(number, _ -> new LinkedHashSet<>())
+                            .add(this));
+            timer = eventLoop.schedule(this::wake, remainingNanos, TimeUnit.NANOSECONDS);
+        }
+
+        private void unregister() {
+            if (registered) {
+                registered = false;
+                requireNonNull(timer).cancel(false);
+                removePoll(pollsByUser, viewer.userId(), this);
+                requireNonNull(token).cursors().keySet().forEach(number -> removePoll(pollsByRoomNumber, number, this));
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package org.dunmore.weft.server.client.timeline;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.core.view.MembershipIndex;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ViewRegistry;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.Router;
+
+/** The reading half of the Matrix client API (docs/history.md). Create it before the server receives any event. */
+public final class TimelineApi {
+    private static final String ROOM_PATH = "/_matrix/client/v3/rooms/{roomId}";
+
+    /** Above this backlog the history order is indexed without a request, so that no request waits for long. */
+    private static final int MAX_IDLE_ORDER_BACKLOG = 100_000;
+
+    /** Longer than most heals, which the indexing must not slow down. */
+    private static final int INDEX_PERIOD_SECONDS = 60;
+
+    private final TimelineServices services;
+    private final SyncEndpoint sync;
+
+    public TimelineApi(ServerContext context, UserDataSource userData) {
+        RoomRegistry rooms = context.rooms();
+        services = new TimelineServices(
+                rooms,
+                new ViewRegistry(context.store(), rooms),
+                new MembershipIndex(rooms, this::wakeUser),
+                context.gateway(),
+                userData,
+                new RenderCache(),
+                new RoomSummaries(),
+                new SyncTokens(context.store(), rooms),
+                new WorkQueue(context.eventLoop()));
+        sync = new SyncEndpoint(services, context.eventLoop());
+        rooms.addAppendListener(sync::handleAppend);
+        context.gateway().addInviteListener(sync::wakeUser);
+        var _ = context.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::indexLargeBacklogs, INDEX_PERIOD_SECONDS, INDEX_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    public void addRoutes(Router router) {
+        HistoryEndpoints history = new HistoryEndpoints(services);
+        StateEndpoints state = new StateEndpoints(services);
+        router.addAsync("GET", "/_matrix/client/v3/sync", sync::getSync)
+                .addAsync("GET", ROOM_PATH + "/messages", history::getMessages)
+                .add("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
+                .addAsync("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
+                .add("GET", ROOM_PATH + "/state", state::getState)
+                .add("GET", ROOM_PATH + "/state/{eventType}", state::getStateEvent)
+                .add("GET", ROOM_PATH + "/state/{eventType}/{stateKey}", state::getStateEvent)
+                .add("GET", ROOM_PATH + "/members", state::getMembers)
+                .add("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
+    }
+
+    /** Makes the waiting sync requests of {@code userId} look for news. */
+    public void wakeUser(String userId) {
+        sync.wakeUser(userId);
+    }
+
+    /** Makes the waiting sync requests of the members of {@code room} look for news. */
+    public void wakeRoom(Room room) {
+        sync.wakeRoom(room);
+    }
+
+    /** Returns the rooms to which the local user {@code userId} is joined. */
+    public List<Room> getJoinedRooms(String userId) {
+        return services.memberships().getJoinedRooms(userId);
+    }
+
+    /** Returns whether the timelines of {@code userId} show the event at {@code position}. */
+    public boolean canSee(String userId, Room room, int position) {
+        RoomView view = services.views().getView(room);
+        return view.getAccess(userId).canSee(position) && view.showEvent(position, view.createDependencies()) != null;
+    }
+
+    private void indexLargeBacklogs() {
+        for (Room room : services.rooms().getRooms()) {
+            if (room.getLength() > MAX_IDLE_ORDER_BACKLOG) {
+                HistoryOrder order = services.views().getView(room).getOrder();
+                if (order.getBacklog() > MAX_IDLE_ORDER_BACKLOG) {
+                    var _ = services.workQueue().runSlices(() -> order.indexSlice() ? order : null);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package org.dunmore.weft.server.client.timeline;
+
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.view.MembershipIndex;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ViewRegistry;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+
+/** What the reading endpoints share. All of it belongs to the event loop. */
+record TimelineServices(
+        RoomRegistry rooms,
+        ViewRegistry views,
+        MembershipIndex memberships,
+        RoomGateway gateway,
+        UserDataSource userData,
+        RenderCache renderCache,
+        RoomSummaries summaries,
+        SyncTokens tokens,
+        WorkQueue workQueue) {
+
+    RoomReader openReader(Viewer viewer, Room room) {
+        RoomView view = views.getView(room);
+        return new RoomReader(this, viewer, view, view.getAccess(viewer.userId()));
+    }
+
+    /** Returns a reader for the room in the request's path. An unknown room and a forbidden one look alike. */
+    RoomReader openReader(Request request) {
+        Viewer viewer = userData.authenticate(request);
+        Room room = rooms.findRoom(request.parsePathParameter("roomId", RoomId::parse));
+        RoomReader reader = room == null ? null : openReader(viewer, room);
+        if (reader == null || !reader.access().canReadRoom() || reader.isForgotten()) {
+            throw MatrixException.forbidden("the user is not and was not a member of this room");
+        }
+        return reader;
+    }
+}

@@ -1,0 +1,82 @@
+package org.dunmore.weft.server.client.timeline;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs reading work in short turns, between which the event loop serves its sockets. Live tasks go ahead of bulk tasks,
+ * which take turns in order. A request has at most one task here, so the connection limit bounds the queues.
+ */
+final class WorkQueue {
+    static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private final EventLoop eventLoop;
+    private final ArrayDeque<Runnable> liveTasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> bulkTasks = new ArrayDeque<>();
+    private boolean scheduled;
+
+    WorkQueue(EventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    void addLiveTask(Runnable task) {
+        liveTasks.add(task);
+        scheduleTurn();
+    }
+
+    void addBulkTask(Runnable task) {
+        bulkTasks.add(task);
+        scheduleTurn();
+    }
+
+    /** Calls {@code slice} now, and then as a bulk task until it returns a result or the future is cancelled. */
+    <T> CompletableFuture<T> runSlices(Supplier<@Nullable T> slice) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        runSlice(slice, future);
+        return future;
+    }
+
+    private <T> void runSlice(Supplier<@Nullable T> slice, CompletableFuture<T> future) {
+        try {
+            T result = future.isDone() ? null : slice.get();
+            if (result != null) {
+                future.complete(result);
+            } else if (!future.isDone()) {
+                addBulkTask(() -> runSlice(slice, future));
+            }
+        } catch (RuntimeException e) {
+            future.completeExceptionally(e);
+        }
+    }
+
+    private void scheduleTurn() {
+        if (!scheduled) {
+            scheduled = true;
+            // Unlike a task from execute(), a scheduled task runs only after the loop has polled its sockets.
+            var _ = eventLoop.schedule(this::runTurn, 1, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void runTurn() {
+        try {
+            runTasks(liveTasks);
+            runTasks(bulkTasks);
+        } finally {
+            scheduled = false;
+            if (!liveTasks.isEmpty() || !bulkTasks.isEmpty()) {
+                scheduleTurn();
+            }
+        }
+    }
+
+    private static void runTasks(ArrayDeque<Runnable> tasks) {
+        long startNanos = System.nanoTime();
+        while (!tasks.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS) {
+            tasks.remove().run();
+        }
+    }
+}
