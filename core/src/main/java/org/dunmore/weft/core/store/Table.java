@@ -55,7 +55,8 @@ public enum Table {
     PUBLISHED_ROOMS(0x5B),
     FILTERS(0x5C),
     ACCOUNT_DATA(0x5D),
-    RECEIPTS(0x5E);
+    RECEIPTS(0x5E),
+    LATE_ARRIVALS(0x5F);
 
     private final int prefix;
 

@@ -8,6 +8,7 @@ import org.dunmore.weft.server.client.account.RegistrationEndpoints;
 import org.dunmore.weft.server.client.account.RegistrationTokens;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.room.Aliases;
 import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
@@ -18,6 +19,10 @@ import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.Transactions;
+import org.dunmore.weft.server.client.status.StatusEndpoints;
+import org.dunmore.weft.server.client.userdata.AccountData;
+import org.dunmore.weft.server.client.userdata.Filters;
+import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.http.Router;
 
 /** The Matrix client-server API of one server. Create and use it on the event loop. */
@@ -51,6 +56,15 @@ public final class ClientApi {
         new CreateRoomEndpoint(context, memberships, aliases, directory).addRoutes(routes);
         new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
         new SendEndpoints(routes, rooms, transactions, memberships, aliases).addRoutes();
+        new StatusEndpoints(context, routes, rooms).addRoutes();
+
+        Counter stream = new Counter(context.store(), "stream");
+        Filters filters = new Filters(context.store());
+        AccountData accountData = new AccountData(context.store(), stream, _ -> {});
+        Receipts receipts = new Receipts(context, rooms, accountData, stream, _ -> {});
+        filters.addRoutes(routes);
+        accountData.addRoutes(routes);
+        receipts.addRoutes(routes);
     }
 
     public Router getRouter() {

@@ -106,6 +106,12 @@ public record JsonFields(ObjectNode object) {
         return value;
     }
 
+    public static void requireSize(String description, byte[] value, int maxBytes) {
+        if (value.length > maxBytes) {
+            throw MatrixException.tooLarge(description + " has " + value.length + " bytes; the limit is " + maxBytes);
+        }
+    }
+
     public static String requireUserId(String name, String value) {
         if (!Identifiers.isUserId(value)) {
             throw MatrixException.invalidParameter(name + " must be a user ID of the form @name:server");

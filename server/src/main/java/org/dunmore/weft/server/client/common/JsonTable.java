@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.common;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -40,8 +41,16 @@ public final class JsonTable {
     /** Returns the values whose keys start with the strings of {@code keyPrefix}. */
     public List<ObjectNode> list(String... keyPrefix) {
         List<ObjectNode> values = new ArrayList<>();
-        store.scanPrefix(encodeKey(keyPrefix), (_, value) -> values.add(decodeValue(value)));
+        forEach(values::add, keyPrefix);
         return values;
+    }
+
+    /** Visits the values of {@link #list} one at a time. {@code visitor} must not write to the store. */
+    public void forEach(Consumer<ObjectNode> visitor, String... keyPrefix) {
+        store.scanPrefix(encodeKey(keyPrefix), (_, value) -> {
+            visitor.accept(decodeValue(value));
+            return true;
+        });
     }
 
     /** Throws {@link MatrixException} if {@code maxCount} keys already start with {@code keyPrefix}. */

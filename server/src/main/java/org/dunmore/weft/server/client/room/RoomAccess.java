@@ -89,10 +89,10 @@ public final class RoomAccess {
             throw MatrixException.invalidParameter("the event type must not be empty");
         }
         byte[] encodedContent = JsonFields.serialize(content);
-        requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
-        requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);
+        JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
+        JsonFields.requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);
         if (stateKey != null) {
-            requireSize("the state key", stateKey.getBytes(UTF_8), Identifiers.MAX_BYTES);
+            JsonFields.requireSize("the state key", stateKey.getBytes(UTF_8), Identifiers.MAX_BYTES);
         }
         return new EventBody(sender, type, stateKey, encodedContent);
     }
@@ -107,12 +107,6 @@ public final class RoomAccess {
             throw createNotJoinedError();
         }
         return room;
-    }
-
-    private static void requireSize(String description, byte[] value, int maxBytes) {
-        if (value.length > maxBytes) {
-            throw MatrixException.tooLarge(description + " has " + value.length + " bytes; the limit is " + maxBytes);
-        }
     }
 
     private static MatrixException createNotJoinedError() {

@@ -1,0 +1,230 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.storage.CommitGate;
+import tools.jackson.databind.JsonNode;
+
+/** A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes. */
+final class ApiFixture implements TimeSource, CommitGate {
+    private static final EventLoop EVENT_LOOP = new DefaultEventLoop(new DefaultThreadFactory("api-fixture", true));
+
+    final String serverName;
+    final MemoryStore store = new MemoryStore();
+    final FakeGateway gateway = new FakeGateway();
+    long nowMillis = 1_800_000_000_000L;
+    /** Added to the timestamps of authored events. */
+    long eventClockOffsetMillis;
+
+    boolean storageAvailable = true;
+    RoomRegistry rooms;
+    ClientApi api;
+
+    private final ServerIdentity identity;
+
+    ApiFixture(String serverName) {
+        this.serverName = serverName;
+        SigningKey key = SigningKey.generate();
+        identity = new ServerIdentity(
+                new CertificateAuthority(SigningKey.generate()).issue(serverName, key.getPublicKey(), 1), key);
+        restart(ServerConfig.Registration.OPEN, false);
+    }
+
+    /** Discards everything but the store. */
+    void restart(ServerConfig.Registration registration, boolean rateLimit) {
+        Path unusedPath = Path.of("unused");
+        ServerConfig.Client client = new ServerConfig.Client(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, null);
+        ServerConfig config = new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null);
+        rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
+        api = new ClientApi(new ServerContext(config, serverName, EVENT_LOOP, store, rooms, gateway, this, this));
+    }
+
+    void restart() {
+        restart(ServerConfig.Registration.OPEN, false);
+    }
+
+    User getAnonymousUser() {
+        return new User(null, null);
+    }
+
+    User register(String localpart) {
+        return toUser(getAnonymousUser()
+                .post("/register", "{'username':'" + localpart + "','auth':{'type':'m.login.dummy'}}"));
+    }
+
+    Reply logIn(String user, String password) {
+        return getAnonymousUser()
+                .post(
+                        "/login",
+                        "{'type':'m.login.password','identifier':{'type':'m.id.user','user':'%s'},'password':'%s'}"
+                                .formatted(user, password));
+    }
+
+    User toUser(Reply login) {
+        return new User(login.getString("user_id"), login.getString("access_token"));
+    }
+
+    Room getRoom(String roomId) {
+        return rooms.findRoom(RoomId.parse(roomId));
+    }
+
+    String getStateContent(String roomId, String type, String stateKey) {
+        return RoomAccess.getStateContent(getRoom(roomId), type, stateKey)
+                .toString()
+                .replace('"', '\'');
+    }
+
+    /** Returns all keys and values, with each byte as one character. */
+    String dumpStore() {
+        StringBuilder dump = new StringBuilder();
+        store.scan(new byte[0], new byte[] {-1}, (key, value) -> {
+            dump.append(new String(key, StandardCharsets.ISO_8859_1))
+                    .append(new String(value, StandardCharsets.ISO_8859_1));
+            return true;
+        });
+        return dump.toString();
+    }
+
+    static <T> CompletableFuture<T> submitToLoop(Supplier<CompletableFuture<T>> task) {
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(_ -> task.get(), EVENT_LOOP)
+                .orTimeout(60, TimeUnit.SECONDS);
+    }
+
+    static void runOnLoop(Runnable task) {
+        CompletableFuture.runAsync(task, EVENT_LOOP).join();
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitDurable() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean isStorageAvailable() {
+        return storageAvailable;
+    }
+
+    final class User {
+        final String id;
+        final String accessToken;
+        private int transactionCount;
+
+        User(String id, String accessToken) {
+            this.id = id;
+            this.accessToken = accessToken;
+        }
+
+        /** A path that does not start with {@code /_} or {@code /.} is relative to the v3 prefix. */
+        CompletableFuture<Reply> startRequest(String method, String path, byte[] body) {
+            String uri = path.startsWith("/_") || path.startsWith("/.") ? path : SessionRouter.PREFIX + path;
+            HttpRequest head =
+                    new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), uri.replace("#", "%23"));
+            head.headers().add("host", serverName);
+            if (accessToken != null) {
+                head.headers().add("authorization", "Bearer " + accessToken);
+            }
+            return submitToLoop(() -> api.getRouter().route(new Request(head, body, InetAddress.getLoopbackAddress())))
+                    .thenApply(response -> new Reply(response.status(), Json.MAPPER.readTree(response.body())));
+        }
+
+        CompletableFuture<Reply> startRequest(String method, String path, String body) {
+            return startRequest(method, path, body.replace('\'', '"').getBytes(UTF_8));
+        }
+
+        Reply get(String path) {
+            return startRequest("GET", path, "").join();
+        }
+
+        Reply post(String path, String body) {
+            return startRequest("POST", path, body).join();
+        }
+
+        Reply put(String path, String body) {
+            return startRequest("PUT", path, body).join();
+        }
+
+        Reply delete(String path, String body) {
+            return startRequest("DELETE", path, body).join();
+        }
+
+        String createRoom(String body) {
+            return post("/createRoom", body).getString("room_id");
+        }
+
+        Reply join(String room) {
+            return post("/join/" + room, "{}");
+        }
+
+        Reply sendText(String roomId, String text) {
+            return put(
+                    "/rooms/" + roomId + "/send/m.room.message/auto" + transactionCount++,
+                    "{'msgtype':'m.text','body':'" + text + "'}");
+        }
+
+        Reply changeMembership(String roomId, String action, String userId) {
+            return post("/rooms/" + roomId + "/" + action, "{'user_id':'" + userId + "'}");
+        }
+    }
+
+    record Reply(int status, JsonNode body) {
+        JsonNode assertOk() {
+            assertThat(status).as("status of %s", body).isEqualTo(200);
+            return body;
+        }
+
+        String getString(String name) {
+            return assertOk().get(name).stringValue();
+        }
+
+        void assertBody(String expectedJson) {
+            assertThat(assertOk()).isEqualTo(Json.MAPPER.readTree(expectedJson.replace('\'', '"')));
+        }
+
+        void assertError(int expectedStatus, String expectedCode) {
+            assertThat(status + " " + body.path("errcode").stringValue(""))
+                    .as("%s", body)
+                    .isEqualTo(expectedStatus + " " + expectedCode);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CreateRoomTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.register("amal");
+
+    @Test
+    void eventsFollowTheOrderOfTheSpecification() {
+        String roomId = amal.createRoom(
+                "{'visibility':'public','room_alias_name':'water','name':'Water','topic':'Wells',"
+                        + "'invite':['@bo:b.test'],'is_direct':true,'initial_state':[{'type':'m.room.name','content':{'name':'Old'}}]}");
+        Room room = server.getRoom(roomId);
+        assertThat(IntStream.range(0, room.getLength())
+                        .mapToObj(position ->
+                                room.getEvent(position).getBody().type().replace("m.room.", "")))
+                .containsExactly(
+                        "create",
+                        "member",
+                        "power_levels",
+                        "canonical_alias",
+                        "join_rules",
+                        "history_visibility",
+                        "guest_access",
+                        "name",
+                        "name",
+                        "topic",
+                        "member");
+        assertThat(room.getCurrentState().getJoinRule()).isEqualTo("public");
+        assertThat(server.getStateContent(roomId, "m.room.name", "")).isEqualTo("{'name':'Water'}");
+        assertThat(server.getStateContent(roomId, "m.room.member", "@bo:b.test"))
+                .isEqualTo("{'membership':'invite','is_direct':true}");
+    }
+
+    @Test
+    void initialStateReplacesThePreset() {
+        String roomId = amal.createRoom(
+                "{'preset':'public_chat','initial_state':[{'type':'m.room.join_rules','content':{'join_rule':'invite'}}]}");
+        StateEvent joinRules = server.getRoom(roomId).getCurrentState().get("m.room.join_rules", "");
+        assertThat(joinRules.getReplacedEvent()).isNull();
+        server.register("bo").join(roomId).assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void overrideIsMergedShallowlyAndMayListTheCreator() {
+        String roomId = amal.createRoom(
+                "{'power_level_content_override':{'events':{'x':7},'users':{'@amal:a.test':100,'@bo:b.test':50}}}");
+        assertThat(server.getStateContent(roomId, "m.room.power_levels", ""))
+                .contains("'users':{'@bo:b.test':50}", "'events':{'x':7}", "'ban':50");
+    }
+
+    @Test
+    void trustedPresetMakesInviteesCreators() {
+        String roomId = amal.createRoom("{'preset':'trusted_private_chat','invite':['@bo:b.test']}");
+        assertThat(server.getRoom(roomId).getCurrentState().getPowerLevels().getUserLevel("@bo:b.test"))
+                .isEqualTo(PowerLevels.INFINITE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            400 | M_UNSUPPORTED_ROOM_VERSION | {'room_version':'11'}
+            400 | M_INVALID_PARAM            | {'preset':'other'}
+            400 | M_INVALID_PARAM            | {'room_alias_name':'a b'}
+            400 | M_INVALID_PARAM            | {'room_alias_name':'a:b'}
+            400 | M_INVALID_PARAM            | {'invite':['bo']}
+            400 | M_INVALID_PARAM            | {'invite':['@nobody:a.test']}
+            400 | M_ROOM_IN_USE              | {'room_alias_name':'taken'}
+            400 | M_BAD_JSON                 | {'name':5}
+            400 | M_MISSING_PARAM            | {'initial_state':[{'type':'x'}]}
+            400 | M_INVALID_ROOM_STATE       | {'room_alias_name':'new','visibility':'public','invite':['@amal:a.test']}
+            400 | M_INVALID_ROOM_STATE       | {'power_level_content_override':{'ban':'high'}}
+            400 | M_INVALID_ROOM_STATE       | {'power_level_content_override':{'users':{'@amal:a.test':0}}}
+            400 | M_INVALID_ROOM_STATE       | {'creation_content':{'additional_creators':['bo']}}
+            400 | M_INVALID_ROOM_STATE       | {'initial_state':[{'type':'m.room.create','content':{}}]}
+            400 | M_INVALID_ROOM_STATE       | {'name':'x','initial_state':[{'type':'m.room.member','state_key':'@amal:a.test','content':{'membership':'leave'}}]}
+            """)
+    void refusedRequestWritesNothing(int expectedStatus, String expectedCode, String body) {
+        amal.createRoom("{'room_alias_name':'taken'}");
+        String storeBefore = server.dumpStore();
+        amal.post("/createRoom", body).assertError(expectedStatus, expectedCode);
+        assertThat(server.dumpStore()).isEqualTo(storeBefore);
+    }
+
+    @Test
+    void oversizedTopicLeavesNoRoom() {
+        amal.post("/createRoom", "{'topic':'" + "x".repeat(70_000) + "'}").assertError(413, "M_TOO_LARGE");
+        assertThat(server.rooms.getRooms()).isEmpty();
+    }
+}

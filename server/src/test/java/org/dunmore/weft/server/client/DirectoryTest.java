@@ -1,0 +1,116 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Aliases, the room directory and profiles, from the server that owns them and from another. */
+class DirectoryTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final ApiFixture remoteServer = new ApiFixture("b.test");
+    private final User amal = server.register("amal");
+    private final User remoteUser = remoteServer.register("bo");
+    private final String roomId = amal.createRoom("{'visibility':'public','room_alias_name':'water','name':'Water'}");
+
+    @BeforeEach
+    void connectServers() {
+        remoteServer.gateway.reachablePeers.put("a.test", server.gateway);
+    }
+
+    @Test
+    void aliasResolvesOnBothServers() {
+        for (User user : List.of(server.getAnonymousUser(), remoteUser)) {
+            user.get("/directory/room/#water:a.test").assertBody("{'room_id':'" + roomId + "','servers':['a.test']}");
+            user.get("/directory/room/#fire:a.test").assertError(404, "M_NOT_FOUND");
+        }
+        remoteServer.getAnonymousUser().get("/directory/room/#water:a.test").assertError(401, "M_MISSING_TOKEN");
+        remoteUser.get("/directory/room/#water:c.test").assertError(502, "M_UNKNOWN");
+        assertThat(server.register("cy").join("#water:a.test").getString("room_id"))
+                .isEqualTo(roomId);
+    }
+
+    @Test
+    void aliasesAreManagedByTheirCreatorOrAModerator() {
+        User member = server.register("cy");
+        String body = "{'room_id':'" + roomId + "'}";
+        member.put("/directory/room/#wells:a.test", body).assertError(403, "M_FORBIDDEN");
+        member.join(roomId).assertOk();
+        member.put("/directory/room/#wells:a.test", body).assertOk();
+        member.put("/directory/room/#water:a.test", body).assertError(409, "M_UNKNOWN");
+        member.put("/directory/room/#wells:b.test", body).assertError(400, "M_INVALID_PARAM");
+        member.delete("/directory/room/#water:a.test", "").assertError(403, "M_FORBIDDEN");
+        amal.delete("/directory/room/#wells:a.test", "").assertOk();
+        member.get("/rooms/" + roomId + "/aliases").assertBody("{'aliases':['#water:a.test']}");
+        amal.put("/rooms/" + roomId + "/state/m.room.canonical_alias", "{'alias':'#wells:a.test'}")
+                .assertError(400, "M_BAD_ALIAS");
+    }
+
+    @Test
+    void directoryIsPagedSearchedAndShared() {
+        server.register("cy").join(roomId).assertOk();
+        amal.createRoom("{'visibility':'public','topic':'Medical supplies'}");
+        amal.createRoom("{'preset':'public_chat','name':'Unlisted'}");
+
+        JsonNode firstPage =
+                remoteUser.get("/publicRooms?server=a.test&limit=1").assertOk();
+        assertThat(firstPage.get("total_room_count_estimate").intValue()).isEqualTo(2);
+        assertThat(firstPage.at("/chunk/0/name").stringValue()).isEqualTo("Water");
+        assertThat(firstPage.at("/chunk/0/num_joined_members").intValue()).isEqualTo(2);
+        JsonNode lastPage = amal.get("/publicRooms?limit=1&since="
+                        + firstPage.get("next_batch").stringValue())
+                .assertOk();
+        assertThat(lastPage.has("next_batch")).isFalse();
+        assertThat(amal.post("/publicRooms", "{'filter':{'generic_search_term':'MEDIC'}}")
+                        .assertOk()
+                        .get("chunk"))
+                .hasSize(1)
+                .isEqualTo(lastPage.get("chunk"));
+
+        amal.put("/directory/list/room/" + roomId, "{'visibility':'private'}").assertOk();
+        assertThat(amal.get("/publicRooms").assertOk().get("chunk")).hasSize(1);
+    }
+
+    @Test
+    void fullDirectoryPageFitsInAQueryResponse() {
+        String longText = "\\u0001".repeat(254) + "😀".repeat(100);
+        for (int i = 0; i < 51; i++) {
+            amal.createRoom("{'visibility':'public','name':'%s','topic':'%s'}".formatted(longText, longText));
+        }
+        byte[] query = "{\"type\":\"directory\",\"limit\":1000}".getBytes(UTF_8);
+        assertThat(server.gateway.queryHandler.apply("b.test", query).length).isLessThan(256 << 10);
+        assertThat(remoteUser.get("/publicRooms?server=a.test").assertOk().get("chunk"))
+                .hasSize(50);
+    }
+
+    @Test
+    void displayNameReachesRoomsAndOtherServers() {
+        amal.put("/profile/@amal:a.test/displayname", "{'displayname':'أمل'}").assertOk();
+        for (String joinedRoomId : List.of(roomId, amal.createRoom("{}"))) {
+            assertThat(server.getStateContent(joinedRoomId, "m.room.member", amal.id))
+                    .isEqualTo("{'membership':'join','displayname':'أمل'}");
+        }
+        remoteUser.get("/profile/@amal:a.test").assertBody("{'displayname':'أمل'}");
+        remoteUser.get("/profile/@nobody:a.test").assertError(404, "M_NOT_FOUND");
+        server.register("cy").put("/profile/@amal:a.test/displayname", "{}").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void malformedQueriesAndAnswersAreRefused() {
+        for (String text : List.of("", "[]", "{\"type\":5,\"room_id\":\"<b>\",\"displayname\":5,\"rooms\":[{}]}")) {
+            assertThat(Json.parseObject(remoteServer.gateway.queryHandler.apply("a.test", text.getBytes(UTF_8)))
+                            .has("errcode"))
+                    .isTrue();
+            server.gateway.queryHandler = (_, _) -> text.getBytes(UTF_8);
+            for (String path :
+                    List.of("/directory/room/#water:a.test", "/profile/@amal:a.test", "/publicRooms?server=a.test")) {
+                remoteUser.get(path).assertError(502, "M_UNKNOWN");
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package org.dunmore.weft.server.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.RoomGateway;
+
+/** Federation as the client API sees it, under a test's control. */
+final class FakeGateway implements RoomGateway {
+    final Map<String, FakeGateway> reachablePeers = new HashMap<>();
+    final Map<String, List<RemoteInvite>> invitesByUser = new HashMap<>();
+    final Map<String, Long> unreachableSince = new HashMap<>();
+    CompletableFuture<Void> sendReadiness = CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> joinOutcome = CompletableFuture.completedFuture(null);
+    List<String> lastCandidateServers = List.of();
+    BiFunction<String, byte[], byte[]> queryHandler;
+
+    @Override
+    public CompletableFuture<Void> prepareSend(RoomId roomId) {
+        return sendReadiness;
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        lastCandidateServers = candidateServers;
+        return joinOutcome;
+    }
+
+    @Override
+    public List<RemoteInvite> getInvites(String userId) {
+        return invitesByUser.getOrDefault(userId, List.of());
+    }
+
+    @Override
+    public void deleteInvite(String userId, RoomId roomId) {
+        invitesByUser.get(userId).removeIf(invite -> invite.roomId().equals(roomId));
+    }
+
+    @Override
+    public void addInviteListener(Consumer<String> listener) {}
+
+    @Override
+    public CompletableFuture<byte[]> query(String serverName, byte[] request) {
+        FakeGateway peer = reachablePeers.get(serverName);
+        return peer == null
+                ? CompletableFuture.failedFuture(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE, serverName + " is unreachable"))
+                : CompletableFuture.completedFuture(peer.queryHandler.apply("peer.test", request));
+    }
+
+    @Override
+    public void setQueryHandler(BiFunction<String, byte[], byte[]> handler) {
+        queryHandler = handler;
+    }
+
+    @Override
+    public long getHandOverMillis(RoomId roomId, int position, String serverName) {
+        return -1;
+    }
+
+    @Override
+    public RoomStatus getRoomStatus(RoomId roomId) {
+        return new RoomStatus(List.of(), unreachableSince, 0);
+    }
+
+    @Override
+    public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
+        return CompletableFuture.completedFuture(1);
+    }
+}

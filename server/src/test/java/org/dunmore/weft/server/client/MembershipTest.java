@@ -1,0 +1,99 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private static final String UNKNOWN_ROOM = new RoomId(EventId.ZERO).toString();
+
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.register("amal");
+    private final User bo = server.register("bo");
+    private final String roomId = amal.createRoom("{}");
+
+    @Test
+    void privateRoomNeedsAnInviteAndRepeatedRequestsAddNoEvent() {
+        bo.join(roomId).assertError(403, "M_FORBIDDEN");
+        amal.changeMembership(roomId, "invite", bo.id).assertBody("{}");
+        int lengthBefore = server.getRoom(roomId).getLength();
+        bo.join(roomId).assertBody("{'room_id':'" + roomId + "'}");
+        bo.post("/rooms/" + roomId + "/join", "").assertOk();
+        bo.get("/joined_rooms").assertBody("{'joined_rooms':['" + roomId + "']}");
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertBody("{}");
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertBody("{}");
+        bo.get("/joined_rooms").assertBody("{'joined_rooms':[]}");
+        assertThat(server.getRoom(roomId).getLength()).isEqualTo(lengthBefore + 2);
+    }
+
+    @Test
+    void kickNeverUnbansAndUnbanNeverKicks() {
+        inviteAndJoinBo();
+        bo.changeMembership(roomId, "ban", amal.id).assertError(403, "M_FORBIDDEN");
+        amal.changeMembership(roomId, "unban", bo.id).assertError(403, "M_BAD_STATE");
+        amal.post("/rooms/" + roomId + "/ban", "{'user_id':'@bo:a.test','reason':'spam'}")
+                .assertBody("{}");
+        amal.changeMembership(roomId, "kick", bo.id).assertError(403, "M_FORBIDDEN");
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        assertThat(server.getStateContent(roomId, "m.room.member", bo.id))
+                .isEqualTo("{'membership':'ban','reason':'spam'}");
+
+        amal.changeMembership(roomId, "unban", bo.id).assertOk();
+        inviteAndJoinBo();
+        amal.changeMembership(roomId, "kick", bo.id).assertOk();
+        bo.sendText(roomId, "hello").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void outsiderLearnsNothingFromErrors() {
+        assertThat(bo.changeMembership(roomId, "unban", amal.id))
+                .isEqualTo(bo.changeMembership(UNKNOWN_ROOM, "unban", amal.id));
+    }
+
+    @Test
+    void joinPassesServersAndReportsTheFailure() {
+        Map<RemoteFailureException.Reason, String> errors = Map.of(
+                RemoteFailureException.Reason.UNREACHABLE, "502 M_UNKNOWN",
+                RemoteFailureException.Reason.NOT_FOUND, "404 M_NOT_FOUND",
+                RemoteFailureException.Reason.FORBIDDEN, "403 M_FORBIDDEN");
+        errors.forEach((reason, expectedError) -> {
+            server.gateway.joinOutcome = CompletableFuture.failedFuture(new RemoteFailureException(reason, "refused"));
+            bo.join(UNKNOWN_ROOM + "?via=b.test&server_name=c.test&via=d.test&via=BAD!")
+                    .assertError(Integer.parseInt(expectedError.substring(0, 3)), expectedError.substring(4));
+        });
+        assertThat(server.gateway.lastCandidateServers).containsExactly("b.test", "d.test", "c.test");
+        bo.join("not-a-room").assertError(400, "M_INVALID_PARAM");
+    }
+
+    @Test
+    void leaveDeclinesARemoteInvite() {
+        server.gateway.invitesByUser.put(
+                bo.id,
+                new ArrayList<>(
+                        List.of(new RoomGateway.RemoteInvite(RoomId.parse(UNKNOWN_ROOM), EventId.ZERO, List.of()))));
+        bo.post("/rooms/" + UNKNOWN_ROOM + "/leave", "{}").assertBody("{}");
+        assertThat(server.gateway.getInvites(bo.id)).isEmpty();
+    }
+
+    @Test
+    void forgetNeedsALeaveFirst() {
+        inviteAndJoinBo();
+        bo.post("/rooms/" + roomId + "/forget", "{}").assertError(400, "M_UNKNOWN");
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        bo.post("/rooms/" + roomId + "/forget", "{}").assertBody("{}");
+    }
+
+    private void inviteAndJoinBo() {
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        bo.join(roomId).assertOk();
+    }
+}

@@ -1,0 +1,103 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.config.ServerConfig.Registration;
+import org.junit.jupiter.api.Test;
+
+class RegistrationTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User anonymous = server.getAnonymousUser();
+
+    @Test
+    void openRegistrationAsksForTheDummyStage() {
+        Reply challenge = anonymous.post("/register", "{'username':'Amal'}");
+        assertThat(challenge.status()).isEqualTo(401);
+        assertThat(challenge.body().at("/flows/0/stages/0").stringValue()).isEqualTo("m.login.dummy");
+
+        User user = server.register("Amal");
+        assertThat(user.get("/account/whoami").getString("user_id")).isEqualTo("@amal:a.test");
+        anonymous.post("/register", "{'username':'amal'}").assertError(400, "M_USER_IN_USE");
+        anonymous.get("/register/available?username=amal").assertError(400, "M_USER_IN_USE");
+        anonymous.get("/register/available?username=bo").assertBody("{'available':true}");
+        server.logIn("amal", "").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void invalidUsernamesAreRefused() {
+        for (String name : List.of("", "a b", "a:b", "é", "x".repeat(250))) {
+            anonymous.post("/register", "{'username':'" + name + "'}").assertError(400, "M_INVALID_USERNAME");
+        }
+    }
+
+    @Test
+    void closedRegistrationRefusesEveryRequest() {
+        server.restart(Registration.CLOSED, false);
+        anonymous
+                .post("/register", "{'username':'amal','auth':{'type':'m.login.dummy'}}")
+                .assertError(403, "M_FORBIDDEN");
+        anonymous.get("/register/available?username=amal").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void singleUseTokenAdmitsOneOfTwoConcurrentRequests() {
+        server.restart(Registration.TOKEN, false);
+        String token = server.api.getRegistrationTokens().createToken(1, 1000);
+        assertThat(server.dumpStore()).doesNotContain(token);
+        assertThat(anonymous
+                        .post("/register", "{'username':'amal','auth':{'type':'m.login.dummy'}}")
+                        .status())
+                .isEqualTo(401);
+
+        List<CompletableFuture<Reply>> replies = Stream.of("amal", "bo")
+                .map(name -> anonymous.startRequest("POST", "/register", createTokenRequest(name, token)))
+                .toList();
+        assertThat(replies).extracting(reply -> reply.join().status()).containsExactly(200, 401);
+        assertThat(server.api.getAccounts().listUserIds()).containsExactly("@amal:a.test");
+    }
+
+    @Test
+    void expiredAndDeletedTokensAreRefused() {
+        server.restart(Registration.TOKEN, false);
+        String expiring = server.api.getRegistrationTokens().createToken(5, 1000);
+        String deleted = server.api.getRegistrationTokens().createToken(5, Long.MAX_VALUE);
+        String validityPath = "/_matrix/client/v1/register/m.login.registration_token/validity?token=";
+        anonymous.get(validityPath + expiring).assertBody("{'valid':true}");
+
+        server.nowMillis += 1000;
+        assertThat(server.api.getRegistrationTokens().deleteToken(deleted)).isTrue();
+        for (String token : List.of(expiring, deleted)) {
+            anonymous.get(validityPath + token).assertBody("{'valid':false}");
+            anonymous.post("/register", createTokenRequest("amal", token)).assertError(401, "M_FORBIDDEN");
+        }
+    }
+
+    @Test
+    void onlyTheOperatorCanRecreateAUserNamedInHistory() {
+        String roomId =
+                server.register("amal").createRoom("{'power_level_content_override':{'users':{'@bo:a.test':50}}}");
+        server.store.delete(
+                Table.ACCOUNTS.startKey().writeString("@amal:a.test").toByteArray());
+        server.restart();
+
+        for (String name : List.of("amal", "bo")) {
+            anonymous
+                    .post("/register", "{'username':'" + name + "','auth':{'type':'m.login.dummy'}}")
+                    .assertError(400, "M_USER_IN_USE");
+        }
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("amal", "secret"))
+                .join();
+        server.toUser(server.logIn("amal", "secret")).sendText(roomId, "back").assertOk();
+    }
+
+    private static String createTokenRequest(String name, String token) {
+        return "{'username':'%s','password':'secret','auth':{'type':'m.login.registration_token','token':'%s'}}"
+                .formatted(name, token);
+    }
+}

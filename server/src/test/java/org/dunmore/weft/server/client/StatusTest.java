@@ -1,0 +1,55 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class StatusTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.register("amal");
+    private final String roomId = amal.createRoom("{'preset':'public_chat'}");
+    private final String prefix = "/_weft/client/v1/rooms/" + roomId;
+
+    @Test
+    void statusAndHoldersAreForMembersOnly() {
+        String eventId = amal.sendText(roomId, "hello").getString("event_id");
+        server.gateway.unreachableSince.put("b.test", 123L);
+        assertThat(amal.get(prefix + "/status").assertOk().get("unreachable").toString())
+                .isEqualTo("[{\"server\":\"b.test\",\"since_ts\":123}]");
+        amal.get(prefix + "/holders/" + eventId).assertBody("{'holder_count':1,'server_count':1}");
+        User outsider = server.register("bo");
+        for (String path : List.of("/status", "/late", "/holders/" + eventId)) {
+            outsider.get(prefix + path).assertError(403, "M_FORBIDDEN");
+        }
+    }
+
+    @Test
+    void lateMessagesArePagedAfterARestartAndExcludeHistoryBeforeTheJoin() {
+        List<String> expectedIds = new ArrayList<>();
+        for (int i = 0; i < 90; i++) {
+            server.eventClockOffsetMillis = i % 2 == 0 ? -10_000 : -9_999;
+            String eventId = amal.sendText(roomId, "message " + i).getString("event_id");
+            if (i % 2 == 0) {
+                expectedIds.addFirst(eventId);
+            }
+        }
+        User laterMember = server.register("bo");
+        laterMember.join(roomId).assertOk();
+        amal.put("/profile/@amal:a.test/displayname", "{'displayname':'Amal'}").assertOk();
+        server.restart();
+
+        List<String> listedIds = new ArrayList<>();
+        for (String query = ""; query != null; ) {
+            JsonNode page = amal.get(prefix + "/late" + query).assertOk();
+            page.get("chunk")
+                    .forEach(entry -> listedIds.add(entry.get("event_id").stringValue()));
+            query = page.has("end") ? "?from=" + page.get("end").stringValue() : null;
+        }
+        assertThat(listedIds).isEqualTo(expectedIds);
+        laterMember.get(prefix + "/late").assertBody("{'chunk':[]}");
+    }
+}

@@ -1,0 +1,233 @@
+package org.dunmore.weft.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoop;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.zip.GZIPInputStream;
+import org.dunmore.weft.server.storage.CommitGate;
+import org.dunmore.weft.server.transport.Sockets;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HttpServerTest implements CommitGate {
+    private static final HttpLimits LIMITS = new HttpLimits(4, 1000, 200_000, 1 << 20, 60_000);
+    private static final int LARGE_BODY_BYTES = 32 << 20;
+
+    private final EventLoop eventLoop = Sockets.createEventLoop();
+    private final Router router = new Router()
+            .add(
+                    "PUT",
+                    "/echo/{name}",
+                    request -> createText(request.getPathParameter("name") + new String(request.getBody(), UTF_8)))
+            .add("GET", "/echo/literal", _ -> createText("literal"))
+            .add(
+                    "GET",
+                    "/bytes",
+                    request ->
+                            Response.of("text/plain", new byte[request.getQueryInteger("count", 0, LARGE_BODY_BYTES)]));
+    private volatile CompletableFuture<Void> durability = CompletableFuture.completedFuture(null);
+    private HttpServer server;
+    private InetSocketAddress address;
+
+    @Override
+    public CompletableFuture<Void> awaitDurable() {
+        return durability;
+    }
+
+    @Override
+    public boolean isStorageAvailable() {
+        return true;
+    }
+
+    @AfterEach
+    void stopServer() {
+        Sockets.stopEventLoop(eventLoop);
+    }
+
+    @Test
+    void pipelinedRequestsAreRoutedAndAnsweredInOrder() throws IOException {
+        startServer(LIMITS);
+        String responses = exchange("PUT /echo/a%2Fb+ HTTP/1.1\r\ncontent-length: 2\r\n\r\n!!"
+                + "PUT /echo/c HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\nd\r\n1\r\ne\r\n0\r\n\r\n"
+                + "GET /echo/x HTTP/1.1\r\n\r\nPUT /echo/%zz HTTP/1.1\r\n\r\nOPTIONS /any HTTP/1.1\r\n\r\n"
+                + "GET /other HTTP/1.1\r\n\r\nGET /echo/literal HTTP/1.0\r\n\r\n");
+        assertThat(responses)
+                .containsSubsequence(
+                        "allow-origin: *",
+                        "\na/b+!!",
+                        "\ncde",
+                        " 405 ",
+                        "M_UNRECOGNIZED",
+                        " 400 ",
+                        "M_INVALID_PARAM",
+                        "allow-headers: Authorization",
+                        " 404 ",
+                        "M_UNRECOGNIZED",
+                        "\nliteral");
+    }
+
+    @Test
+    void responseWaitsForDurability() throws Exception {
+        durability = new CompletableFuture<>();
+        startServer(LIMITS);
+        try (Socket socket = sendRequest("PUT /echo/saved HTTP/1.0\r\n\r\n")) {
+            waitUntil(() -> server.bufferedResponseBytes > 0);
+            assertThat(socket.getInputStream().available()).isZero();
+            eventLoop.execute(() -> durability.complete(null));
+            assertThat(readText(socket)).endsWith("saved");
+        }
+    }
+
+    @Test
+    void failedWriteClosesTheConnectionWithoutAResponse() throws IOException {
+        durability = CompletableFuture.failedFuture(new IOException("disk error"));
+        startServer(LIMITS);
+        assertThat(exchange("PUT /echo/saved HTTP/1.1\r\n\r\n")).isEmpty();
+    }
+
+    @Test
+    void oversizedAndMalformedRequestsAreRefused() throws IOException {
+        startServer(LIMITS);
+        assertThat(exchange("PUT /echo/a HTTP/1.1\r\ncontent-length: 1001\r\n\r\n" + "x".repeat(1001)
+                        + "GET /echo/literal HTTP/1.0\r\n\r\n"))
+                .containsSubsequence(" 413 ", "M_TOO_LARGE", "literal");
+        assertThat(exchange("NOT HTTP\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(exchange("GET / HTTP/1.1\r\nx: " + "x".repeat(9000) + "\r\n\r\n"))
+                .startsWith("HTTP/1.1 400");
+    }
+
+    @Test
+    void incompleteBodiesShareOneLimit() throws Exception {
+        startServer(new HttpLimits(4, 1000, 1000, 1000, 60_000));
+        String request = "PUT /echo/a HTTP/1.0\r\ncontent-length: 200\r\n\r\n" + "x".repeat(200);
+        try (Socket _ = sendRequest("PUT /echo/a HTTP/1.1\r\ncontent-length: 1000\r\n\r\n" + "x".repeat(900))) {
+            waitUntil(() -> server.bufferedRequestBytes == 900);
+            assertThat(exchange(request)).contains(" 429 ", "retry-after: 1");
+        }
+        waitUntil(() -> server.bufferedRequestBytes == 0);
+        assertThat(exchange(request)).contains(" 200 ");
+    }
+
+    @Test
+    void unreadResponsesShareOneLimit() throws Exception {
+        startServer(LIMITS);
+        try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\n\r\n")) {
+            waitUntil(() -> server.bufferedResponseBytes > 0);
+            assertThat(exchange("GET /bytes?count=100000 HTTP/1.0\r\n\r\n")).contains(" 429 ");
+            assertThat(exchange("GET /echo/literal HTTP/1.0\r\n\r\n")).contains(" 200 ");
+        }
+        waitUntil(() -> server.bufferedResponseBytes == 0);
+    }
+
+    @Test
+    void connectionAboveTheLimitIsClosed() throws Exception {
+        startServer(new HttpLimits(1, 1000, 1000, 1000, 60_000));
+        try (Socket _ = sendRequest("")) {
+            waitUntil(() -> server.getConnectionCount() == 1);
+            assertThat(exchange("")).isEmpty();
+        }
+    }
+
+    @Test
+    void timeoutClosesIdleConnectionsButNotLongPolls() throws Exception {
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<Void> disconnected = new CompletableFuture<>();
+        router.addAsync("GET", "/poll", request -> {
+            request.setDisconnectListener(() -> disconnected.complete(null));
+            started.complete(null);
+            return new CompletableFuture<>();
+        });
+        startServer(new HttpLimits(4, 1000, 1000, 1000, 1000));
+        try (Socket _ = sendRequest("GET /poll HTTP/1.1\r\n\r\n")) {
+            started.join();
+            assertThat(exchange("GET /incomplete HTTP/1.1\r\n")).isEmpty();
+            assertThat(disconnected).isNotDone();
+        }
+        disconnected.get(30, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void largeBodyIsCompressedOnlyIfTheClientAcceptsIt() throws IOException {
+        startServer(LIMITS);
+        String request = "GET /bytes?count=5000 HTTP/1.0\r\naccept-encoding: %s\r\n\r\n";
+        assertThat(exchange(request.formatted("br, gzip;q=0"))).contains("content-length: 5000");
+        String[] headAndBody = exchange(request.formatted("gzip, br")).split("\r\n\r\n", 2);
+        assertThat(headAndBody[0]).contains("content-encoding: gzip");
+        try (InputStream body =
+                new GZIPInputStream(new ByteArrayInputStream(headAndBody[1].getBytes(StandardCharsets.ISO_8859_1)))) {
+            assertThat(body.readAllBytes()).isEqualTo(new byte[5000]);
+        }
+    }
+
+    @Test
+    void streamFollowsTheReaderAndAFailureTruncatesIt() throws Exception {
+        AtomicInteger chunkCount = new AtomicInteger();
+        router.add(
+                "GET",
+                "/stream",
+                _ -> Response.stream("text/plain", () -> chunkCount.incrementAndGet() > 500 ? null : new byte[65_536]));
+        router.add(
+                "GET",
+                "/broken",
+                _ -> Response.stream("text/plain", () -> {
+                    throw new IllegalStateException("planted failure");
+                }));
+        startServer(LIMITS);
+        try (Socket socket = sendRequest("GET /stream HTTP/1.1\r\nconnection: close\r\n\r\n")) {
+            waitUntil(() -> server.bufferedResponseBytes > 0);
+            assertThat(chunkCount.get()).isLessThan(500);
+            String response = readText(socket);
+            assertThat(response.length()).isGreaterThan(500 * 65_536);
+            assertThat(response.endsWith("\r\n0\r\n\r\n")).isTrue();
+        }
+        assertThat(exchange("GET /broken HTTP/1.1\r\n\r\n")).contains("chunked").doesNotContain("\r\n0\r\n");
+    }
+
+    private void startServer(HttpLimits limits) {
+        server = new HttpServer(eventLoop, this, router, limits);
+        address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                .join();
+    }
+
+    private Socket sendRequest(String text) throws IOException {
+        Socket socket = new Socket(address.getAddress(), address.getPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    /** Returns everything that the server sends until it closes the connection. */
+    private String exchange(String text) throws IOException {
+        try (Socket socket = sendRequest(text)) {
+            return readText(socket);
+        }
+    }
+
+    private void waitUntil(BooleanSupplier condition) throws Exception {
+        while (!eventLoop.submit(condition::getAsBoolean).get()) {
+            Thread.sleep(5);
+        }
+    }
+
+    private static String readText(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+
+    private static Response createText(String text) {
+        return Response.of("text/plain", text.getBytes(UTF_8));
+    }
+}
