@@ -122,7 +122,8 @@ public final class PersistentBitSet {
                 if (source == FULL_CHUNK || current == EMPTY_CHUNK) {
                     chunks[chunkIndex] = source;
                     isCopied[chunkIndex] = false;
-                } else {
+                } else if (isCopied[chunkIndex] || !Arrays.equals(source, current)) {
+                    // Equal chunks are not copied, so that related sets converge on one instance.
                     long[] target = getWritableChunk(chunkIndex);
                     for (int word = 0; word < CHUNK_WORDS; word++) {
                         target[word] |= source[word];

@@ -1,12 +1,14 @@
 package org.dunmore.weft.core.state;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import org.jspecify.annotations.Nullable;
 
 /** The tree that power levels events form through their auth events, with skew-binary jump pointers. */
 final class Mainlines {
     private final AuthGraph graph;
-    private final Int2ObjectOpenHashMap<Node> nodes = new Int2ObjectOpenHashMap<>();
+
+    /** By 1 plus the index of a power levels event. */
+    private Node[] nodes = {new Node()};
 
     /** A power levels event, or at depth 0 the absence of one. */
     private static final class Node {
@@ -44,19 +46,19 @@ final class Mainlines {
 
     Mainlines(AuthGraph graph) {
         this.graph = graph;
-        nodes.put(AuthGraph.NONE, new Node());
     }
 
     /** Adds the power levels event {@code index}, and replaces a rolled-back event with the same index. */
     void addEvent(int index) {
-        nodes.put(index, new Node(nodes.get(graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE))));
+        nodes = ObjectArrays.grow(nodes, index + 2);
+        nodes[index + 1] = new Node(nodes[graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE) + 1]);
     }
 
     /** Returns the number of events that the mainlines of two power levels events share. Either may be NONE. */
     @SuppressWarnings("ReferenceEquality")
     int countSharedEvents(int leftIndex, int rightIndex) {
-        Node left = nodes.get(leftIndex);
-        Node right = nodes.get(rightIndex);
+        Node left = nodes[leftIndex + 1];
+        Node right = nodes[rightIndex + 1];
         if (left.comparedNode != right) {
             left.comparedNode = right;
             left.sharedCount = findCommonDepth(left.findAncestor(right.depth), right.findAncestor(left.depth));

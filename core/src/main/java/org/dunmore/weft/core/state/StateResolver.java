@@ -7,9 +7,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateKeyTable;
@@ -152,7 +150,7 @@ final class StateResolver {
         int[] nextEdges = new int[count * ROLE_COUNT];
         IntHeapPriorityQueue ready = new IntHeapPriorityQueue(count, (left, right) -> {
             int order = Long.compare(nodes[right].senderLevel, nodes[left].senderLevel);
-            return order != 0 ? order : compareTimestampAndId(nodes[left], nodes[right]);
+            return order != 0 ? order : EventOrder.compareTimestampAndId(nodes[left], nodes[right]);
         });
         for (int node = 0; node < count; node++) {
             for (int role = 0; role < ROLE_COUNT; role++) {
@@ -181,26 +179,20 @@ final class StateResolver {
 
     private void applyInMainlineOrder(IntArrayList fullSet) {
         int resolvedLevels = partialState[StateKeyTable.POWER_LEVELS_INDEX] - 1;
-        List<StateEvent> events = new ArrayList<>();
-        int[] depths = listIndexes;
+        StateEvent[] events = new StateEvent[fullSet.size()];
+        int[] depths = new int[fullSet.size()];
+        int count = 0;
         for (int i = 0; i < fullSet.size(); i++) {
             int index = fullSet.getInt(i);
             if ((flags[index] & POWER_PHASE) == 0) {
                 int citedLevels = graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE);
-                depths[index] = resolvedLevels == NONE ? 0 : mainlines.countSharedEvents(citedLevels, resolvedLevels);
-                events.add(graph.getEvent(index));
+                depths[count] = resolvedLevels == NONE ? 0 : mainlines.countSharedEvents(citedLevels, resolvedLevels);
+                events[count++] = graph.getEvent(index);
             }
         }
-        events.sort((left, right) -> {
-            int order = Integer.compare(depths[left.index], depths[right.index]);
-            return order != 0 ? order : compareTimestampAndId(left, right);
-        });
-        events.forEach(this::applyEvent);
-    }
-
-    private static int compareTimestampAndId(StateEvent left, StateEvent right) {
-        int order = Long.compare(left.timestamp(), right.timestamp());
-        return order != 0 ? order : left.id().compareTo(right.id());
+        for (StateEvent event : EventOrder.sortByDepth(events, depths, count)) {
+            applyEvent(event);
+        }
     }
 
     /** Performs one step of the iterative auth checks. */
