@@ -2,6 +2,7 @@ package org.dunmore.weft.core.collection;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable set of non-negative integers, in fixed-size chunks that versions share. */
 @SuppressWarnings("ReferenceEquality") // Identical chunks are skipped without a comparison of their words.
@@ -36,40 +37,8 @@ public final class PersistentBitSet {
         return new Editor(chunks);
     }
 
-    /** Returns, ascending, the integers that are in some but not all of {@code sets}. */
-    public static IntArrayList findDifferences(PersistentBitSet... sets) {
-        int chunkCount = 0;
-        for (PersistentBitSet set : sets) {
-            chunkCount = Math.max(chunkCount, set.chunks.length);
-        }
-        IntArrayList differences = new IntArrayList();
-        long[] differingWords = new long[CHUNK_WORDS];
-        for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
-            long[] first = getChunk(sets[0].chunks, chunkIndex);
-            long[] previous = first;
-            for (PersistentBitSet set : sets) {
-                long[] chunk = getChunk(set.chunks, chunkIndex);
-                if (chunk != first && chunk != previous) {
-                    previous = chunk;
-                    for (int word = 0; word < CHUNK_WORDS; word++) {
-                        differingWords[word] |= first[word] ^ chunk[word];
-                    }
-                }
-            }
-            if (previous != first) {
-                drainBits(differingWords, chunkIndex << CHUNK_SHIFT, differences);
-            }
-        }
-        return differences;
-    }
-
-    private static void drainBits(long[] words, int start, IntArrayList output) {
-        for (int word = 0; word < CHUNK_WORDS; word++) {
-            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-                output.add(start + word * Long.SIZE + Long.numberOfTrailingZeros(bits));
-            }
-            words[word] = 0;
-        }
+    public DifferenceCollector collectDifferences() {
+        return new DifferenceCollector(chunks);
     }
 
     private static boolean containsBit(long[][] chunks, int index) {
@@ -82,6 +51,53 @@ public final class PersistentBitSet {
 
     private static long[] getChunk(long[][] chunks, int chunkIndex) {
         return chunkIndex < chunks.length ? chunks[chunkIndex] : EMPTY_CHUNK;
+    }
+
+    /** Finds the integers that are in some but not all of several sets, and retains only the first set. */
+    public static final class DifferenceCollector {
+        private final long[][] firstChunks;
+        private long[] @Nullable [] differingChunks;
+
+        private DifferenceCollector(long[][] firstChunks) {
+            this.firstChunks = firstChunks;
+            differingChunks = new long[firstChunks.length][];
+        }
+
+        public DifferenceCollector addSet(PersistentBitSet set) {
+            if (set.chunks.length > differingChunks.length) {
+                differingChunks = Arrays.copyOf(differingChunks, set.chunks.length);
+            }
+            for (int chunkIndex = 0; chunkIndex < differingChunks.length; chunkIndex++) {
+                long[] first = getChunk(firstChunks, chunkIndex);
+                long[] chunk = getChunk(set.chunks, chunkIndex);
+                if (chunk != first) {
+                    long[] differing = differingChunks[chunkIndex];
+                    if (differing == null) {
+                        differing = new long[CHUNK_WORDS];
+                        differingChunks[chunkIndex] = differing;
+                    }
+                    for (int word = 0; word < CHUNK_WORDS; word++) {
+                        differing[word] |= first[word] ^ chunk[word];
+                    }
+                }
+            }
+            return this;
+        }
+
+        /** Returns the differences, ascending. */
+        public IntArrayList toList() {
+            IntArrayList differences = new IntArrayList();
+            for (int chunkIndex = 0; chunkIndex < differingChunks.length; chunkIndex++) {
+                long[] differing = differingChunks[chunkIndex];
+                for (int word = 0; differing != null && word < CHUNK_WORDS; word++) {
+                    int start = (chunkIndex << CHUNK_SHIFT) + word * Long.SIZE;
+                    for (long bits = differing[word]; bits != 0; bits &= bits - 1) {
+                        differences.add(start + Long.numberOfTrailingZeros(bits));
+                    }
+                }
+            }
+            return differences;
+        }
     }
 
     /** Builds one new version and copies each chunk at most once. Must not be used after {@link #build}. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class FrontierCache<V> {
     private static final int MIN_CAPACITY = 16;
     private static final int STATE_EVENTS_PER_ENTRY = 8;
+
+    /** Limits the entries, and separately the checkpoints, even if a hostile history lets no two values share memory. */
+    private static final int MAX_UNSHARED_BYTES = 32 << 20;
+
     private static final int MAX_CHECKPOINTS = 32;
 
     /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
@@ -27,9 +32,11 @@ final class FrontierCache<V> {
     private final AuthGraph graph;
     private final FrontierTable table;
     private final int maxCapacity;
+    private final IntSupplier maxValueBytes;
     private final V emptyValue;
 
-    FrontierCache(AuthGraph graph, FrontierTable table, int maxCapacity, V emptyValue) {
+    FrontierCache(AuthGraph graph, FrontierTable table, int maxCapacity, IntSupplier maxValueBytes, V emptyValue) {
+        this.maxValueBytes = maxValueBytes;
         this.graph = graph;
         this.table = table;
         this.maxCapacity = maxCapacity;
@@ -86,7 +93,8 @@ final class FrontierCache<V> {
 
     private void putAndEvict(Int2ObjectLinkedOpenHashMap<V> map, int frontier, V value, int capacity) {
         map.putAndMoveToLast(frontier, value);
-        if (map.size() > Math.min(capacity, MIN_CAPACITY + graph.size() / STATE_EVENTS_PER_ENTRY)) {
+        int maxCount = Math.min(capacity, MIN_CAPACITY + graph.size() / STATE_EVENTS_PER_ENTRY);
+        while (map.size() > maxCount || (long) map.size() * maxValueBytes.getAsInt() > MAX_UNSHARED_BYTES) {
             map.removeFirst();
         }
     }

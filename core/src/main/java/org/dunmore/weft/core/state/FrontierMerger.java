@@ -39,8 +39,9 @@ final class FrontierMerger {
         this.work = work;
         int[] noElements = {};
         Ancestry emptyAncestry = new Ancestry(PersistentBitSet.EMPTY, noElements);
-        ancestries = new FrontierCache<>(graph, table, MAX_CACHED_FRONTIERS, emptyAncestry);
-        wideElements = new FrontierCache<>(graph, table, MAX_CACHED_WIDE_FRONTIERS, noElements);
+        ancestries = new FrontierCache<>(graph, table, MAX_CACHED_FRONTIERS, () -> graph.size() / 7, emptyAncestry);
+        wideElements = new FrontierCache<>(
+                graph, table, MAX_CACHED_WIDE_FRONTIERS, () -> Integer.BYTES * graph.size(), noElements);
     }
 
     int mergeFrontiers(int[] frontiers, int count) {

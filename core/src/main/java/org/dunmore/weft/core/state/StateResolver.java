@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateKeyTable;
@@ -39,34 +40,40 @@ final class StateResolver {
         this.work = work;
     }
 
-    /** Returns the resolution of {@code states}, which shares memory with the first. */
-    RoomState resolveStates(RoomState[] states) {
+    /**
+     * Returns the resolution of {@code base} and {@code otherCount} more states, which shares memory with {@code base}.
+     * Fetches the others one at a time, because thousands may not fit in memory together.
+     */
+    RoomState resolveStates(RoomState base, int otherCount, IntFunction<RoomState> otherStates) {
+        PersistentBitSet.DifferenceCollector authDifference = base.authChain.collectDifferences();
+        PersistentBitSet.DifferenceCollector conflicted = base.eventIndexes.collectDifferences();
+        for (int i = 0; i < otherCount; i++) {
+            RoomState other = otherStates.apply(i);
+            authDifference.addSet(other.authChain);
+            conflicted.addSet(other.eventIndexes);
+        }
         flags = ByteArrays.grow(flags, graph.size());
         listIndexes = IntArrays.grow(listIndexes, graph.size());
         partialState = IntArrays.grow(partialState, graph.keys.size());
 
-        IntArrayList fullSet = findFullConflictedSet(states);
+        IntArrayList fullSet = findFullConflictedSet(authDifference.toList(), conflicted.toList(), base);
         IntArrayList powerEvents = selectPowerPhase(fullSet);
         applyInPowerOrder(powerEvents);
         applyInMainlineOrder(fullSet);
-        IntArrayList toggledIndexes = findChanges(states[0], fullSet);
+        IntArrayList toggledIndexes = findChanges(base, fullSet);
         for (int i = 0; i < fullSet.size(); i++) {
             flags[fullSet.getInt(i)] = 0;
             partialState[graph.getKeyIndex(fullSet.getInt(i))] = 0;
         }
-        work.addOperations(fullSet.size() + 2L * states.length + 5, 150);
-        return states[0].toggleEvents(toggledIndexes, graph);
+        work.addOperations(fullSet.size() + 2L * otherCount + 7, 150);
+        return base.toggleEvents(toggledIndexes, graph);
     }
 
-    private IntArrayList findFullConflictedSet(RoomState[] states) {
-        PersistentBitSet[] sets = new PersistentBitSet[states.length];
-        Arrays.setAll(sets, i -> states[i].authChain);
-        IntArrayList fullSet = PersistentBitSet.findDifferences(sets);
+    /** Extends {@code fullSet}, which holds the auth difference, to the full conflicted set, and returns it. */
+    private IntArrayList findFullConflictedSet(IntArrayList fullSet, IntArrayList conflicted, RoomState base) {
         for (int i = 0; i < fullSet.size(); i++) {
             flags[fullSet.getInt(i)] = FULL_CONFLICTED;
         }
-        Arrays.setAll(sets, i -> states[i].eventIndexes);
-        IntArrayList conflicted = PersistentBitSet.findDifferences(sets);
         IntArrayList commonEvents = new IntArrayList();
         for (int i = 0; i < conflicted.size(); i++) {
             int index = conflicted.getInt(i);
@@ -76,7 +83,7 @@ final class StateResolver {
             flags[index] = FULL_CONFLICTED | CONFLICTED;
         }
         fullSet.addAll(commonEvents);
-        addConflictedSubgraph(fullSet, commonEvents, states[0].authChain);
+        addConflictedSubgraph(fullSet, commonEvents, base.authChain);
         return fullSet;
     }
 

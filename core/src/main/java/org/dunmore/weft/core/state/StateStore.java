@@ -11,7 +11,6 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,9 @@ final class StateStore {
         this.merger = merger;
         this.resolver = resolver;
         this.work = work;
-        states = new FrontierCache<>(graph, table, MAX_CACHED_STATES, RoomState.EMPTY);
+        // A state that shares nothing takes under 6 bytes a key and 3 bits an event.
+        states = new FrontierCache<>(
+                graph, table, MAX_CACHED_STATES, () -> 6 * graph.keys.size() + graph.size() / 3, RoomState.EMPTY);
     }
 
     RoomState getState(int frontier) {
@@ -97,7 +98,10 @@ final class StateStore {
         int frontier = event.frontierBefore;
         if (!isRebuildable(frontier)) {
             RoomState base = getStateAfter(table.getNewestElement(frontier));
-            IntArrayList toggled = PersistentBitSet.findDifferences(base.eventIndexes, stateBefore.eventIndexes);
+            IntArrayList toggled = base.eventIndexes
+                    .collectDifferences()
+                    .addSet(stateBefore.eventIndexes)
+                    .toList();
             ByteWriter delta = new ByteWriter();
             for (int i = 0; i < toggled.size(); i++) {
                 delta.writeVarint(toggled.getInt(i) - (i == 0 ? 0 : toggled.getInt(i - 1)));
@@ -139,12 +143,9 @@ final class StateStore {
 
     private RoomState resolveFrontier(int frontier) {
         int[] elements = merger.getElements(frontier);
-        RoomState[] inputs = new RoomState[elements.length];
-        // Oldest first, so that each rebuild can start from the checkpoints of the one before.
-        for (int i = elements.length - 1; i >= 0; i--) {
-            inputs[i] = getStateAfter(elements[i]);
-        }
-        return resolver.resolveStates(inputs);
+        int oldest = elements.length - 1;
+        // Oldest first, so that each rebuild can start from the states that the one before cached.
+        return resolver.resolveStates(getStateAfter(elements[0]), oldest, i -> getStateAfter(elements[oldest - i]));
     }
 
     private RoomState applyDeltas(RoomState base, IntList frontiers) {

@@ -79,8 +79,11 @@ class PersistentCollectionsTest {
                 intersection.and(model);
             }
             union.andNot(intersection);
-            IntArrayList differences =
-                    PersistentBitSet.findDifferences(sets.get(version), sets.get(version - 1), sets.get(version - 2));
+            IntArrayList differences = sets.get(version)
+                    .collectDifferences()
+                    .addSet(sets.get(version - 1))
+                    .addSet(sets.get(version - 2))
+                    .toList();
             assertThat(Arrays.mismatch(differences.toIntArray(), union.stream().toArray()))
                     .isEqualTo(-1);
         }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -84,7 +85,7 @@ class StateGraphPropertyTest {
     }
 
     private void appendEvent(EventBody body, List<ReferenceEvent> parents) {
-        int timestamp = (history.size() + random.nextInt(30)) / 4;
+        long timestamp = random.nextInt(20) == 0 ? Event.MAX_TIMESTAMP : (history.size() + random.nextLong(30)) / 4;
         history.add(new ReferenceEvent(
                 TestEvents.createEvent(random.nextLong(), parents.isEmpty(), timestamp, body), parents));
     }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Event;
@@ -123,6 +124,35 @@ class StateGraphTest {
             assertThat(room.merge(forks[i], bases.get(i))).isEqualTo(forks[i]);
         }
         assertWorkAndSpacePerEvent(2 * FORK_COUNT);
+    }
+
+    @Test
+    void mergesWideFrontiersAfterReload() {
+        int[] forks = createForks(Collections.nCopies(600, room.frontier));
+        int[] wideFrontiers = new int[3];
+        for (int i = 0; i < wideFrontiers.length; i++) {
+            // One event that covers a third of the forks, and the next third uncovered.
+            room.merge(Arrays.copyOfRange(forks, 200 * i, 200 * i + 200));
+            int covering = addProfileChange();
+            int nextStart = 200 * ((i + 1) % 3);
+            wideFrontiers[i] = room.merge(covering, room.merge(Arrays.copyOfRange(forks, nextStart, nextStart + 200)));
+        }
+        int expected = room.merge(wideFrontiers.clone());
+        room.commitAndReload();
+        assertThat(room.merge(wideFrontiers)).isEqualTo(expected);
+        assertThat(FrontierTable.isSingleton(expected)).isFalse();
+    }
+
+    @Test
+    void findsUsersWithCollidingHashCodes() {
+        List<String> users = IntStream.range(1 << 14, 1 << 15)
+                .mapToObj(number ->
+                        "@" + Integer.toBinaryString(number).replace("0", "Aa").replace("1", "BB") + ":east")
+                .toList();
+        assertThat(users.stream().map(String::hashCode).distinct()).hasSize(1);
+        users.forEach(user -> room.setMembership(user, user, "join"));
+        room.commitAndReload();
+        assertThat(users).allMatch(user -> room.getState().getMembership(user) == Membership.JOIN);
     }
 
     private int[] createForks(List<Integer> bases) {

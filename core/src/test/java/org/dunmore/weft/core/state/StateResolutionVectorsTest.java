@@ -100,11 +100,12 @@ class StateResolutionVectorsTest {
                 mainlines.addEvent(index);
             }
         }
+        List<RoomState> states = stateFiles
+                .valueStream()
+                .map(file -> RoomState.EMPTY.toggleEvents(findIndexes(readFile(file.asString())), graph))
+                .toList();
         return new StateResolver(graph, mainlines, work)
-                .resolveStates(stateFiles
-                        .valueStream()
-                        .map(file -> RoomState.EMPTY.toggleEvents(findIndexes(readFile(file.asString())), graph))
-                        .toArray(RoomState[]::new));
+                .resolveStates(states.getLast(), states.size() - 1, states::get);
     }
 
     /** Returns the event {@code index}, converted to room version 12. */
