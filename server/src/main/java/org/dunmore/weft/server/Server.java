@@ -18,19 +18,25 @@ public final class Server implements AutoCloseable {
     private static final int REBUILD_DELAY_SECONDS = 2;
 
     private final ServerSetup setup;
+    private final ProtocolDecorator decorator;
     private final Thread supervisor = new Thread(this::superviseInstances, "weft-supervisor");
     private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
     private final CompletableFuture<Void> terminated = new CompletableFuture<>();
     private volatile ServerInstance instance;
 
-    private Server(ServerSetup setup) {
+    private Server(ServerSetup setup, ProtocolDecorator decorator) {
+        this.decorator = decorator;
         this.setup = setup;
-        instance = ServerInstance.open(setup);
+        instance = ServerInstance.open(setup, decorator);
     }
 
     /** Returns when the server serves. Throws {@link ConfigException} or {@link StorageException}. */
     public static Server start(ServerConfig config, TimeSource time) {
-        Server server = new Server(ServerSetup.load(config, time));
+        return start(config, time, (node, _) -> node);
+    }
+
+    public static Server start(ServerConfig config, TimeSource time, ProtocolDecorator decorator) {
+        Server server = new Server(ServerSetup.load(config, time), decorator);
         server.supervisor.start();
         return server;
     }
@@ -80,7 +86,7 @@ public final class Server implements AutoCloseable {
                 }
             }
             try {
-                instance = ServerInstance.open(setup);
+                instance = ServerInstance.open(setup, decorator);
                 return true;
             } catch (StorageException e) {
                 if (!Objects.equals(e.getMessage(), cause.getMessage())) {

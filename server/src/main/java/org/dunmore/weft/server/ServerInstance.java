@@ -18,6 +18,7 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.HttpLimits;
 import org.dunmore.weft.server.http.HttpServer;
 import org.dunmore.weft.server.http.Router;
+import org.dunmore.weft.server.storage.DataOwner;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.storage.StorageException;
@@ -34,6 +35,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
     private final ServerSetup setup;
+    private final ProtocolDecorator decorator;
     private final Database database;
     private final EventLoop eventLoop;
     private final GroupCommitter committer;
@@ -41,7 +43,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private @Nullable ProtocolDriver driver;
     private @Nullable ListenAddresses addresses;
 
-    private ServerInstance(ServerSetup setup) {
+    private ServerInstance(ServerSetup setup, ProtocolDecorator decorator) {
+        this.decorator = decorator;
         this.setup = setup;
         database = new Database(setup.config().dataDirectory());
         eventLoop = Sockets.createEventLoop();
@@ -49,8 +52,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     }
 
     /** Loads the state from the data directory and starts to listen. */
-    static ServerInstance open(ServerSetup setup) {
-        ServerInstance instance = new ServerInstance(setup);
+    static ServerInstance open(ServerSetup setup, ProtocolDecorator decorator) {
+        ServerInstance instance = new ServerInstance(setup, decorator);
         try {
             instance.startListeners(CompletableFuture.supplyAsync(instance::loadComponents, instance.eventLoop)
                     .join());
@@ -83,8 +86,9 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
             LOG.info("data_directory has free space again; accepting messages");
         } else {
             LOG.error(
-                    "data_directory has less than {} MiB free; refusing messages until twice that is free",
-                    GroupCommitter.RESERVE_BYTES >> 20);
+                    "data_directory has less than {} MiB free; refusing messages until {} MiB are free",
+                    GroupCommitter.RESERVE_BYTES >> 20,
+                    GroupCommitter.RESUME_BYTES >> 20);
         }
         if (driver != null) {
             driver.setStorageAvailable(available);
@@ -119,6 +123,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private Components createComponents() {
         ServerConfig config = setup.config();
         ServerConfig.Federation federation = config.federation();
+        DataOwner.claimStore(
+                committer.getStore(), setup.identity().certificate().name(), setup.trustRoot());
         Node node = new Node(
                 setup.identity(),
                 setup.trustRoot(),
@@ -127,7 +133,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 setup.time(),
                 new SplittableRandom());
         ProtocolDriver newDriver = new ProtocolDriver(
-                node,
+                decorator.decorateNode(node, setup),
                 eventLoop,
                 new FederationTls(setup.identity(), setup.trustRoot()),
                 config.federation().listen().getAddress(),
@@ -150,7 +156,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         ClientApi clientApi = new ClientApi(context);
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(
-                setup, context, database, committer, newDriver.getCounters(), clientApi, clientServer));
+                setup, context, node, database, committer, newDriver.getCounters(), clientApi, clientServer));
         return new Components(
                 newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
     }

@@ -3,8 +3,18 @@ package org.dunmore.weft.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Revocation;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 
 /** The routes of docs/admin-api.md, and their authentication. */
@@ -32,8 +42,56 @@ public final class AdminApi {
         api.addRoute("POST", "/registration_tokens", accounts::createToken);
         api.addRoute("POST", "/registration_tokens/delete", accounts::deleteToken);
         api.addAsyncRoute("POST", "/checkpoints", _ -> new CheckpointEndpoint(context).createCheckpoint());
+        api.addRoute("POST", "/revocations", request -> addRevocation(request, context.node()));
+        ClockMonitor clock = new ClockMonitor(context.server());
+        api.addRoute(
+                "GET",
+                "/status",
+                _ -> Response.json(ServerStatus.MAPPER.writeValueAsBytes(ServerStatus.collect(context, clock))));
+        api.addPage("/", _ -> StatusPage.renderOverview(ServerStatus.collect(context, clock)));
+        api.addPage("/rooms/{roomId}", request -> StatusPage.renderRoom(rooms.findRoom(request)));
+        api.router.add("GET", "/status.css", _ -> StatusPage.loadStyleSheet());
         api.router.add("GET", "/metrics", _ -> new Metrics(context).renderResponse());
         return api.router;
+    }
+
+    private static Response addRevocation(Request request, Node node) {
+        String encoded = JsonFields.parseBody(request).getString("revocation");
+        try {
+            ByteReader reader = new ByteReader(Base64.getDecoder().decode(encoded));
+            Revocation revocation = Revocation.read(reader);
+            reader.requireEnd();
+            node.addRevocation(revocation);
+            return Response.json(Map.of("key", revocation.key().toString()));
+        } catch (MalformedDataException | IllegalArgumentException e) {
+            throw MatrixException.invalidParameter("invalid revocation: " + e.getMessage());
+        }
+    }
+
+    /** A browser sends Basic credentials with any request, so only pages, which change nothing, accept them. */
+    private void addPage(String path, Router.Handler handler) {
+        router.add(
+                "GET",
+                path,
+                request -> MessageDigest.isEqual(decodeBasicPassword(request), token)
+                        ? handler.handle(request)
+                        : Response.of(
+                                        "text/plain",
+                                        "Log in with any user name, and the content of admin.token_file as the password.\n"
+                                                .getBytes(UTF_8))
+                                .withStatus(401)
+                                .withHeader("www-authenticate", "Basic realm=\"Weft admin token\""));
+    }
+
+    /** Returns an empty array if the request has no well-formed Basic credentials. */
+    private static byte[] decodeBasicPassword(Request request) {
+        String header = Objects.requireNonNullElse(request.findHeader("authorization"), "");
+        try {
+            String credentials = new String(Base64.getDecoder().decode(header.replaceFirst("(?i)^Basic +", "")), UTF_8);
+            return credentials.substring(credentials.indexOf(':') + 1).getBytes(UTF_8);
+        } catch (IllegalArgumentException e) {
+            return new byte[0];
+        }
     }
 
     private void addRoute(String method, String path, Router.Handler handler) {

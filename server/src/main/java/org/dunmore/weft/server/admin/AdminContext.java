@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.admin;
 
+import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.client.ClientApi;
@@ -12,6 +13,7 @@ import org.dunmore.weft.server.transport.TransportCounters;
 public record AdminContext(
         ServerSetup setup,
         ServerContext server,
+        Node node,
         Database database,
         GroupCommitter committer,
         TransportCounters transport,

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TransportCounters;
@@ -36,6 +38,36 @@ final class Metrics {
                 "client_connections",
                 "Open client API connections",
                 context.clientServer().getConnectionCount());
+
+        Node node = context.node();
+        List<PeerStatus> peers = node.getPeerStatuses();
+        addGauge(
+                "pending_events",
+                "Events that peers have announced and not yet delivered",
+                rooms.stream()
+                        .mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount())
+                        .sum());
+        addGauge("peers_known", "Other servers of the federation", peers.size());
+        addGauge(
+                "peers_connected",
+                "Servers with a connection",
+                peers.stream().filter(PeerStatus::connected).count());
+        addGauge(
+                "peers_unreachable",
+                "Servers whose last contact failed",
+                peers.stream()
+                        .filter(peer -> peer.unreachableSinceMillis() >= 0)
+                        .count());
+        addGauge(
+                "peers_throttled",
+                "Servers that are throttled in all rooms",
+                peers.stream()
+                        .filter(peer -> !peer.throttleEvidence().isEmpty())
+                        .count());
+        addGauge(
+                "suspensions",
+                "Pairs of a server and a room from which no events are taken",
+                node.getSuspensions().size());
 
         GroupCommitter committer = context.committer();
         addGauge("storage_available", "0 while a full disk refuses messages", committer.isStorageAvailable() ? 1 : 0);

@@ -27,7 +27,7 @@ record RoomEndpoints(RoomRegistry rooms, byte[] rootCertificate) {
         return Response.stream("application/jsonl", new RoomExport(findRoom(request), rootCertificate));
     }
 
-    private Room findRoom(Request request) {
+    Room findRoom(Request request) {
         RoomId roomId = request.parsePathParameter("roomId", RoomId::parse);
         Room room = rooms.findRoom(roomId);
         if (room == null) {

@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
             KeyCommand.class,
             DataCommand.Backup.class,
             DataCommand.Restore.class,
-            DataCommand.Verify.class
+            DataCommand.Verify.class,
+            DoctorCommand.class
         })
 public final class Main {
     private Main() {}

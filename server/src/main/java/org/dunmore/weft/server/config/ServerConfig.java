@@ -1,9 +1,12 @@
 package org.dunmore.weft.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a server's TOML file, with absolute paths. docs/operations.md describes each setting. */
@@ -47,11 +50,19 @@ public record ServerConfig(
         public static final String DEFAULT_LISTEN = "0.0.0.0:8448";
 
         private static Federation read(TomlTable table) {
+            List<String> addresses = table.getAddresses("addresses");
+            if (addresses.size() > Descriptor.MAX_ADDRESSES) {
+                throw table.createError("addresses", "expected at most " + Descriptor.MAX_ADDRESSES + " addresses");
+            }
+            String site = table.getString("site", "");
+            if (site.getBytes(UTF_8).length > Descriptor.MAX_TEXT_BYTES) {
+                throw table.createError("site", "expected at most " + Descriptor.MAX_TEXT_BYTES + " bytes");
+            }
             return new Federation(
                     table.getListenAddress("listen", DEFAULT_LISTEN),
-                    table.getAddresses("addresses"),
+                    addresses,
                     table.getAddresses("seeds"),
-                    table.getString("site", ""),
+                    site,
                     table.getBoolean("metered", false),
                     table.getString("dissemination", ""));
         }

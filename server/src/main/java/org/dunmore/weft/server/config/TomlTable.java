@@ -107,7 +107,12 @@ final class TomlTable {
                 value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
                 "a list such as [\"192.0.2.1:8448\"]");
         List<String> addresses = array.valueStream().map(JsonNode::asString).toList();
-        addresses.forEach(address -> parseAddress(key, address));
+        for (String text : addresses) {
+            InetSocketAddress address = parseAddress(key, text);
+            if (address.getPort() == 0 || Set.of("0.0.0.0", "::").contains(address.getHostString())) {
+                throw createError(key, "expected an address that another machine can dial, found \"" + text + "\"");
+            }
+        }
         return addresses;
     }
 

@@ -24,6 +24,9 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     /** Below this much free space the server refuses new data, so that flushes and compactions still succeed. */
     public static final long RESERVE_BYTES = 64 << 20;
 
+    /** The free space at which it accepts data again. The gap keeps availability from oscillating. */
+    public static final long RESUME_BYTES = 96 << 20;
+
     /** Writes that nobody waits for are committed at this interval, or once they reach {@link #EAGER_BATCH_BYTES}. */
     private static final int TICK_MILLIS = 250;
 
@@ -151,8 +154,8 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     }
 
     private void runTick() {
-        // Twice the reserve must be free to resume, so that availability does not oscillate.
-        boolean available = database.getFreeBytes() >= (storageAvailable ? RESERVE_BYTES : 2 * RESERVE_BYTES);
+
+        boolean available = database.getFreeBytes() >= (storageAvailable ? RESERVE_BYTES : RESUME_BYTES);
         if (available != storageAvailable) {
             storageAvailable = available;
             listener.onAvailabilityChanged(available);

@@ -1,0 +1,122 @@
+package org.dunmore.weft.server.admin;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.Descriptor;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The content of the status page and of {@code GET /status}. docs/admin-api.md defines the fields. */
+public record ServerStatus(
+        String serverName,
+        int generation,
+        long time,
+        @Nullable Long clockOffsetMs,
+        boolean storageAvailable,
+        long diskFreeBytes,
+        List<PeerRow> peers,
+        List<RoomRow> rooms,
+        List<ThrottleRow> throttles) {
+    public static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    private static final int MAX_NAME_LENGTH = 80;
+
+    static ServerStatus collect(AdminContext context, ClockMonitor clock) {
+        Node node = context.node();
+        List<PeerStatus> peers = node.getPeerStatuses();
+        Stream<ThrottleRow> throttledPeers = peers.stream()
+                .filter(peer -> !peer.throttleEvidence().isEmpty())
+                .map(peer -> new ThrottleRow(peer.name(), null, peer.throttleEvidence()));
+        Stream<ThrottleRow> suspensions = node.getSuspensions().stream()
+                .map(entry -> new ThrottleRow(entry.serverName(), entry.roomId().toString(), entry.evidence()));
+        return new ServerStatus(
+                context.server().serverName(),
+                context.setup().identity().certificate().generation(),
+                context.server().time().getWallMillis(),
+                clock.estimateOffsetMillis(),
+                context.committer().isStorageAvailable(),
+                context.database().getFreeBytes(),
+                peers.stream()
+                        .map(ServerStatus::describePeer)
+                        .sorted(Comparator.comparing(PeerRow::name))
+                        .toList(),
+                node.getRooms().getRooms().stream()
+                        .map(room -> describeRoom(room, node))
+                        .toList(),
+                Stream.concat(throttledPeers, suspensions).toList());
+    }
+
+    /** Returns the start of the room's name, or its ID. */
+    static String getRoomName(Room room) {
+        StateEvent nameEvent = room.getCurrentState().get("m.room.name", "");
+        JsonNode content = nameEvent == null
+                ? null
+                : Json.parseObject(room.getEvent(nameEvent.position()).getBody().content());
+        String name = content == null ? "" : content.path("name").stringValue("");
+        return name.isBlank()
+                ? room.getId().toString()
+                : name.codePoints()
+                        .limit(MAX_NAME_LENGTH)
+                        .mapToObj(Character::toString)
+                        .collect(Collectors.joining());
+    }
+
+    private static PeerRow describePeer(PeerStatus peer) {
+        Descriptor descriptor = peer.descriptor();
+        return new PeerRow(
+                peer.name(),
+                peer.connected(),
+                peer.roundTripMillis() < 0 ? null : peer.roundTripMillis(),
+                peer.unreachableSinceMillis() < 0 ? null : peer.unreachableSinceMillis(),
+                descriptor == null ? List.of() : descriptor.addresses(),
+                descriptor == null ? "" : descriptor.site(),
+                descriptor != null && descriptor.metered());
+    }
+
+    private static RoomRow describeRoom(Room room, Node node) {
+        RoomGateway.RoomStatus status = node.getRoomStatus(room.getId());
+        return new RoomRow(
+                room.getId().toString(),
+                getRoomName(room),
+                room.getLength(),
+                room.getChains().getTips().size(),
+                status.pendingEventCount(),
+                status.memberServers().size(),
+                status.unreachableSince().size());
+    }
+
+    /** Another server of the federation. */
+    public record PeerRow(
+            String name,
+            boolean connected,
+            @Nullable Integer roundTripMs,
+            @Nullable Long unreachableSince,
+            List<String> addresses,
+            String site,
+            boolean metered) {}
+
+    /** A room's replication. */
+    public record RoomRow(
+            String roomId,
+            String name,
+            int eventCount,
+            int tipCount,
+            int pendingEventCount,
+            int serverCount,
+            int unreachableServerCount) {}
+
+    /** A peer that this server delays, in one room or, if {@code roomId} is null, in all. */
+    public record ThrottleRow(String serverName, @Nullable String roomId, String evidence) {}
+}

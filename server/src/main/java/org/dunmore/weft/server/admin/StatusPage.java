@@ -1,0 +1,143 @@
+package org.dunmore.weft.server.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
+import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
+import org.dunmore.weft.server.http.Response;
+
+/** The operator's pages. They have no scripts and reload themselves. */
+final class StatusPage {
+    private static final int REFRESH_SECONDS = 5;
+    private static final int MAX_ROOM_ROWS = 200;
+
+    private StatusPage() {}
+
+    static Response renderOverview(ServerStatus status) {
+        Html disk = status.storageAvailable()
+                ? Html.format("{} MiB of disk free.", status.diskFreeBytes() >> 20)
+                : Html.format("<span class=bad>The disk is full, so messages are refused.</span>");
+        Stream<RoomRow> rooms = status.rooms().stream()
+                .sorted(Comparator.comparingInt(RoomRow::pendingEventCount)
+                        .thenComparingInt(RoomRow::eventCount)
+                        .reversed())
+                .limit(MAX_ROOM_ROWS);
+        Stream<PeerRow> peers = status.peers().stream()
+                .sorted(Comparator.comparing((PeerRow peer) -> peer.unreachableSince() == null)
+                        .thenComparing(peer -> !peer.connected()));
+        Html throttles = status.throttles().isEmpty()
+                ? Html.format("<p>None.</p>")
+                : renderTable(
+                        List.of("Server", "Room", "Evidence"),
+                        status.throttles().stream()
+                                .map(row -> renderRow(
+                                        row.serverName(),
+                                        Objects.requireNonNullElse(row.roomId(), "all"),
+                                        row.evidence())));
+        return renderPage(
+                status.serverName(),
+                Html.format(
+                        """
+                <p>Clock: {}. Key generation {}. {}</p>
+                <h2>Rooms ({})</h2>{}
+                <h2>Throttled servers</h2>{}
+                <h2>Other servers ({}, {} connected)</h2>
+                <p>A server connects to a few neighbours only, and reaches the rest through them.</p>{}
+                """,
+                        Html.formatTime(status.time()),
+                        status.generation(),
+                        disk,
+                        status.rooms().size(),
+                        renderTable(
+                                List.of("Room", "Events", "Tips", "Servers", "Lag"),
+                                rooms.map(StatusPage::renderRoomRow)),
+                        throttles,
+                        status.peers().size(),
+                        status.peers().stream().filter(PeerRow::connected).count(),
+                        renderTable(
+                                List.of("Server", "Link", "Round trip", "Site", "Addresses"),
+                                peers.map(StatusPage::renderPeerRow))));
+    }
+
+    static Response renderRoom(Room room) {
+        return renderPage(
+                ServerStatus.getRoomName(room),
+                Html.format("""
+                <p><a href="/">Overview</a> · {} · {} events</p>
+                <h2>Latest events, in order of arrival</h2><div class=scroll>{}</div>
+                <p>Each row is a server. A line leads left to an event that this one depends on; it is dotted if that event
+                is older than the picture. Blue: message. Orange: state. White: merge. Red: rejected. Green ring: tip.</p>
+                """, room.getId(), room.getLength(), new GraphPicture(room).renderSvg()));
+    }
+
+    static Response loadStyleSheet() {
+        try (InputStream stream = StatusPage.class.getResourceAsStream("status.css")) {
+            return Response.of("text/css", stream.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Html renderRoomRow(RoomRow room) {
+        Html unreachable = room.unreachableServerCount() == 0
+                ? Html.EMPTY
+                : Html.format(", <span class=bad>{} unreachable</span>", room.unreachableServerCount());
+        Html lag = room.pendingEventCount() == 0
+                ? Html.format("<span class=good>none known</span>")
+                : Html.format(
+                        "<progress value={} max={}></progress> {} events to fetch",
+                        room.eventCount(),
+                        (long) room.eventCount() + room.pendingEventCount(),
+                        room.pendingEventCount());
+        return renderRow(
+                Html.format("<a href=\"/rooms/{}\"><bdi>{}</bdi></a>", room.roomId(), room.name()),
+                room.eventCount(),
+                room.tipCount(),
+                Html.format("{}{}", room.serverCount(), unreachable),
+                lag);
+    }
+
+    private static Html renderPeerRow(PeerRow peer) {
+        Long unreachableSince = peer.unreachableSince();
+        Html link = peer.connected()
+                ? Html.format("<span class=good>connected</span>")
+                : unreachableSince == null
+                        ? Html.format("not connected")
+                        : Html.format("<span class=bad>unreachable since {}</span>", Html.formatTime(unreachableSince));
+        return renderRow(
+                peer.name(),
+                link,
+                peer.roundTripMs() == null ? "" : peer.roundTripMs() + " ms",
+                peer.site() + (peer.metered() ? " (metered)" : ""),
+                peer.addresses().isEmpty() ? "none (dials out)" : String.join(", ", peer.addresses()));
+    }
+
+    private static Html renderTable(List<String> headings, Stream<Html> rows) {
+        return Html.format(
+                "<div class=scroll><table><tr>{}</tr>{}</table></div>",
+                Html.join(headings.stream().map(heading -> Html.format("<th>{}</th>", heading))),
+                Html.join(rows));
+    }
+
+    private static Html renderRow(Object... cells) {
+        return Html.format("<tr>{}</tr>\n", Html.join(Stream.of(cells).map(cell -> Html.format("<td>{}</td>", cell))));
+    }
+
+    private static Response renderPage(String title, Html body) {
+        Html page = Html.format("""
+                <!doctype html><html lang=en><meta charset=utf-8><meta http-equiv=refresh content={}>
+                <meta name=viewport content="width=device-width"><link rel=stylesheet href=/status.css>
+                <title>{} - Weft status</title><h1><bdi>{}</bdi></h1>
+                {}</html>
+                """, REFRESH_SECONDS, title, title, body);
+        return Response.of("text/html; charset=utf-8", page.toBytes())
+                .withHeader("content-security-policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'")
+                .withHeader("cache-control", "no-store");
+    }
+}

@@ -1,0 +1,197 @@
+package org.dunmore.weft.server.cli;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.server.ServerSetup;
+import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.admin.ServerStatus;
+import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.transport.TcpOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "doctor",
+        description = "Checks a server's certificate, files, disk, clock and peers. Exits with 1 on an error.")
+@SuppressWarnings("NullAway.Init") // picocli assigns the fields.
+final class DoctorCommand implements Callable<Integer> {
+    private static final long LOW_DISK_BYTES = 1L << 30;
+    private static final long MAX_CLOCK_OFFSET_MILLIS = 120_000;
+    private static final int DIAL_TIMEOUT_MILLIS = 5000;
+    private static final int MAX_LISTED_NAMES = 10;
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ConfigOption configOption;
+
+    private boolean hasError;
+
+    @Override
+    public Integer call() throws IOException {
+        ServerConfig config = configOption.loadConfig();
+        ServerSetup setup = ServerSetup.load(config, new SystemTime());
+        ServerCertificate certificate = setup.identity().certificate();
+        report(
+                Level.OK,
+                "certificate",
+                certificate.name() + ", generation " + certificate.generation() + ", signed by root key "
+                        + setup.trustRoot().getKey());
+        checkSecrets(config);
+        checkListeners(config);
+        try {
+            ServerStatus status = ServerStatus.MAPPER.treeToValue(
+                    JsonClient.forAdminApi(config).get("/status"), ServerStatus.class);
+            if (!status.serverName().equals(certificate.name()) || status.generation() != certificate.generation()) {
+                report(Level.WARNING, "certificate", "the running server uses another certificate; restart it");
+            }
+            checkDisk(status);
+            checkClock(status.clockOffsetMs());
+            checkPeers(status, config.federation().seeds());
+        } catch (ConfigException e) {
+            report(Level.ERROR, "server", String.valueOf(e.getMessage()));
+        }
+        return hasError ? 1 : 0;
+    }
+
+    private void checkSecrets(ServerConfig config) throws IOException {
+        ServerConfig.ClientTls tls = config.client().tls();
+        List<Path> files =
+                new ArrayList<>(List.of(config.keyFile(), config.admin().tokenFile()));
+        if (tls != null) {
+            files.add(tls.keyFile());
+        }
+        for (Path file : files) {
+            if (PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
+                    .endsWith("------")) {
+                report(Level.OK, "secrets", "only its owner can read " + file);
+            } else {
+                report(Level.ERROR, "secrets", "other users have access to " + file + "; run chmod 600 on it");
+            }
+        }
+    }
+
+    private void checkListeners(ServerConfig config) {
+        if (!config.admin().listen().getAddress().isLoopbackAddress()) {
+            report(
+                    Level.WARNING,
+                    "admin API",
+                    "admin.listen is not a loopback address, so the token travels unencrypted");
+        }
+        if (config.client().tls() == null
+                && !config.client().listen().getAddress().isLoopbackAddress()) {
+            report(Level.WARNING, "clients", "client.tls_certificate_file is not set, so passwords travel unencrypted");
+        }
+        if (TcpOptions.isBbrAvailable()) {
+            report(Level.OK, "congestion", "BBR is available");
+        } else {
+            report(
+                    Level.WARNING,
+                    "congestion",
+                    "BBR is unavailable, so lossy links are slow; as root, run"
+                            + " \"sysctl net.ipv4.tcp_congestion_control=bbr\"");
+        }
+    }
+
+    private void checkDisk(ServerStatus status) {
+        String free = (status.diskFreeBytes() >> 20) + " MiB free";
+        if (status.storageAvailable()) {
+            report(status.diskFreeBytes() < LOW_DISK_BYTES ? Level.WARNING : Level.OK, "disk", free);
+        } else {
+            report(
+                    Level.ERROR,
+                    "disk",
+                    free + "; messages are refused until " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB are free");
+        }
+    }
+
+    private void checkClock(@Nullable Long offsetMillis) {
+        if (offsetMillis == null) {
+            report(Level.OK, "clock", "not compared: no event has arrived from another server in the last 10 minutes");
+        } else if (offsetMillis > MAX_CLOCK_OFFSET_MILLIS) {
+            report(Level.WARNING, "clock", offsetMillis / 1000 + " s behind the other servers");
+        } else if (offsetMillis < -MAX_CLOCK_OFFSET_MILLIS) {
+            report(
+                    Level.WARNING,
+                    "clock",
+                    -offsetMillis / 1000
+                            + " s ahead of the other servers, unless all their recent events were delayed");
+        } else {
+            report(Level.OK, "clock", "agrees with the other servers");
+        }
+    }
+
+    private void checkPeers(ServerStatus status, List<String> seeds) {
+        long connectedCount = status.peers().stream().filter(PeerRow::connected).count();
+        if (connectedCount > 0) {
+            report(
+                    Level.OK,
+                    "peers",
+                    "connected to " + connectedCount + " of " + status.peers().size() + " known servers");
+        } else if (seeds.isEmpty()) {
+            report(Level.WARNING, "peers", "no connection, and federation.seeds is empty");
+        } else {
+            report(Level.WARNING, "peers", "no connection to another server");
+            seeds.forEach(this::checkSeed);
+        }
+        List<String> unreachable = status.peers().stream()
+                .filter(peer -> peer.unreachableSince() != null)
+                .map(PeerRow::name)
+                .toList();
+        if (!unreachable.isEmpty()) {
+            report(
+                    Level.WARNING,
+                    "peers",
+                    unreachable.size() + " unreachable, including "
+                            + unreachable.stream().limit(MAX_LISTED_NAMES).toList());
+        }
+        status.throttles()
+                .forEach(row -> report(Level.WARNING, "peers", row.serverName() + " is throttled: " + row.evidence()));
+    }
+
+    private void checkSeed(String seed) {
+        InetSocketAddress address = HostAndPort.parse(seed);
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()), DIAL_TIMEOUT_MILLIS);
+            report(
+                    Level.OK,
+                    "seed",
+                    seed
+                            + " accepts TCP; if it stays disconnected, it has another root certificate or a key is revoked");
+        } catch (IOException e) {
+            report(Level.WARNING, "seed", seed + " is unreachable: " + e);
+        }
+    }
+
+    private void report(Level level, String subject, String message) {
+        hasError |= level == Level.ERROR;
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        "%-9s%-13s%s%n",
+                        level.name().toLowerCase(Locale.ROOT), subject, message.replaceAll("\\p{Cc}", "?"));
+    }
+
+    private enum Level {
+        OK,
+        WARNING,
+        ERROR
+    }
+}

@@ -1,0 +1,113 @@
+package org.dunmore.weft.server.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.dunmore.weft.server.ListenAddresses;
+import org.dunmore.weft.server.Server;
+import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import tools.jackson.databind.JsonNode;
+
+/** Servers of a new federation inside this process, on loopback ports, set up with the operator's own commands. */
+final class LocalFederation implements AutoCloseable {
+    private static final String ANY_LOOPBACK_PORT = "127.0.0.1:0";
+
+    private final Path directory;
+    private final Map<String, Server> runningServers = new LinkedHashMap<>();
+
+    LocalFederation(Path directory) {
+        this.directory = directory;
+        runCommand("federation", "create", "--dir", getRootDirectory());
+    }
+
+    /** Returns the output of a command line. Throws {@link ConfigException} with that output if the command fails. */
+    static String runCommand(Object... arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output);
+        String[] strings = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
+        if (Main.createCommandLine().setOut(writer).setErr(writer).execute(strings) != 0) {
+            throw new ConfigException(output.toString());
+        }
+        return output.toString();
+    }
+
+    Path getRootDirectory() {
+        return directory.resolve("root");
+    }
+
+    Path getConfigFile(String name) {
+        return directory.resolve(name).resolve(ConfigOption.DEFAULT_FILE_NAME);
+    }
+
+    /** Creates and starts a server with open registration, whose seeds are the running servers. */
+    void addServer(String name) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of("init", name, "--dir", directory.resolve(name)));
+        Stream.of("federation", "client", "admin")
+                .forEach(listener -> arguments.add("--" + listener + "-listen=" + ANY_LOOPBACK_PORT));
+        runningServers
+                .values()
+                .forEach(seed -> arguments.add(
+                        "--seed=" + HostAndPort.format(seed.getAddresses().federation())));
+        runCommand(arguments.toArray());
+        runCommand(
+                "federation",
+                "sign",
+                "--dir",
+                getRootDirectory(),
+                directory.resolve(name).resolve("server.csr"));
+        editConfig(name, "registration = \"closed\"", "registration = \"open\"\nrate_limit = false");
+        ListenAddresses bound = startServer(name).getAddresses();
+        // The file lists the listeners in this order. With the bound ports in it, commands and restarts find the
+        // server.
+        for (var address : List.of(bound.federation(), bound.client(), bound.admin())) {
+            editConfig(name, ANY_LOOPBACK_PORT, HostAndPort.format(address));
+        }
+    }
+
+    /** Replaces the first occurrence of {@code oldText}. */
+    void editConfig(String name, String oldText, String newText) throws IOException {
+        Path file = getConfigFile(name);
+        Files.writeString(file, Files.readString(file).replaceFirst(Pattern.quote(oldText), newText));
+    }
+
+    Server startServer(String name) {
+        Server server = Server.start(ServerConfig.load(getConfigFile(name)), new SystemTime());
+        runningServers.put(name, server);
+        return server;
+    }
+
+    void stopServer(String name) {
+        requireNonNull(runningServers.remove(name)).close();
+    }
+
+    JsonClient createAdminClient(String name) {
+        return JsonClient.forAdminApi(ServerConfig.load(getConfigFile(name)));
+    }
+
+    /** Registers a user without a password, and returns a client of the Matrix API with that user's token. */
+    JsonClient registerUser(String name, String username) {
+        JsonClient anonymous = JsonClient.forAddress(
+                ServerConfig.load(getConfigFile(name)).client().listen(), "/_matrix/client/v3", "");
+        JsonNode session =
+                anonymous.post("/register", Map.of("username", username, "auth", Map.of("type", "m.login.dummy")));
+        return new JsonClient(anonymous.baseUrl(), session.path("access_token").asString());
+    }
+
+    @Override
+    public void close() {
+        runningServers.values().forEach(Server::close);
+    }
+}

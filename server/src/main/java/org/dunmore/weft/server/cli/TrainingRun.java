@@ -1,0 +1,61 @@
+package org.dunmore.weft.server.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * The workload from which {@code weft prepare} records the JVM's ahead-of-time cache: starts, a catch-up and live chat.
+ * The cache holds the loaded classes and the method profiles. See journal/jvm-options.md.
+ */
+public final class TrainingRun {
+    private static final int BACKLOG_MESSAGE_COUNT = 600;
+    private static final int LIVE_MESSAGE_COUNT = 150;
+
+    private TrainingRun() {}
+
+    /** The one argument is an empty directory for the servers' files. */
+    public static void main(String[] arguments) throws IOException {
+        try (LocalFederation federation = new LocalFederation(Path.of(arguments[0]))) {
+            federation.addServer("first.invalid");
+            federation.addServer("second.invalid");
+            JsonClient sender = federation.registerUser("first.invalid", "sender");
+            JsonClient receiver = federation.registerUser("second.invalid", "receiver");
+            String roomId = createRoom(sender, "Training");
+            sendMessages(sender, roomId, BACKLOG_MESSAGE_COUNT);
+            joinRoom(receiver, roomId, "first.invalid");
+            String since = receiver.get("/sync").path("next_batch").asString();
+            for (int index = 0; index < LIVE_MESSAGE_COUNT; index++) {
+                sendMessages(index % 2 == 0 ? sender : receiver, roomId, 1);
+                since = receiver.get("/sync?timeout=100&since=" + since)
+                        .path("next_batch")
+                        .asString();
+            }
+            receiver.get("/rooms/" + roomId + "/messages?dir=b&limit=500");
+            federation.createAdminClient("second.invalid").get("/rooms/" + roomId);
+            federation.stopServer("second.invalid");
+            federation.startServer("second.invalid");
+        }
+        System.exit(0);
+    }
+
+    static String createRoom(JsonClient user, String name) {
+        return user.post("/createRoom", Map.of("preset", "public_chat", "name", name))
+                .path("room_id")
+                .asString();
+    }
+
+    static void joinRoom(JsonClient user, String roomId, String viaServer) {
+        user.post("/join/" + roomId + "?via=" + viaServer, Map.of());
+    }
+
+    static void sendMessages(JsonClient user, String roomId, int count) {
+        for (int index = 0; index < count; index++) {
+            long transactionId = System.nanoTime();
+            user.sendRequest(
+                    "PUT",
+                    "/rooms/" + roomId + "/send/m.room.message/" + transactionId,
+                    Map.of("msgtype", "m.text", "body", "Message " + transactionId));
+        }
+    }
+}
