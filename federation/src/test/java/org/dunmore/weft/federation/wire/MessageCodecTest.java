@@ -1,0 +1,97 @@
+package org.dunmore.weft.federation.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.List;
+import java.util.Random;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.DirectorySummary;
+import org.dunmore.weft.federation.wire.Message.Heads;
+import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.HoldersQuery;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.Link;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.Ping;
+import org.dunmore.weft.federation.wire.Message.Pong;
+import org.dunmore.weft.federation.wire.Message.Presence;
+import org.dunmore.weft.federation.wire.Message.Push;
+import org.dunmore.weft.federation.wire.Message.Query;
+import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.Response;
+import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.UnknownRoom;
+import org.dunmore.weft.federation.wire.Message.Unsubscribe;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+    private final Random random = new Random(1);
+    private final EventId id = WireSamples.drawId(random);
+    private final RoomId room = new RoomId(WireSamples.drawId(random));
+    private final byte[] bytes = id.toBytes();
+    private final List<Head> heads = List.of(new Head(new ServerKey(bytes), 70_000, id, true));
+    private final List<Message> messages = List.of(
+            new Ping(),
+            new Pong(),
+            new DirectoryDigest(-5),
+            new DirectorySummary(List.of(1L, -1L)),
+            new DirectoryRecords(List.of(bytes)),
+            new PackChunk(1, 2, 40, 8, bytes),
+            new StreamStatus(3, Status.FORBIDDEN),
+            new Query(4, bytes),
+            new Response(4, bytes),
+            new Link(room, LinkMode.EAGER),
+            new Announce(room, List.of(id)),
+            new Presence(room, List.of(-1, 7)),
+            new Subscribe(room, 5, true, "", heads, null),
+            new Subscribe(room, 5, false, "@a:b", heads, new ResumePoint(9, 16_000, bytes)),
+            new Unsubscribe(room),
+            new Push(room, bytes),
+            new HeadsRequest(room),
+            new Heads(room, heads),
+            new UnknownRoom(room),
+            new RoomProof(room, bytes, bytes, bytes, new byte[64]),
+            new Offer(room, id),
+            new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
+            new Receipt(room, id, true),
+            new HoldersQuery(room, 6, id, 500));
+
+    @Test
+    void roundTripsEveryMessage() {
+        for (Message message : messages) {
+            assertThat(MessageCodec.decode(MessageCodec.encode(message)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(message);
+        }
+    }
+
+    @Test
+    void mutatedFramesAreRefusedOrCanonical() {
+        for (int i = 0; i < 30_000; i++) {
+            decodeIsCanonical(WireSamples.mutate(MessageCodec.encode(messages.get(i % messages.size())), random));
+        }
+    }
+
+    @FuzzTest(maxDuration = "1m")
+    void decodeIsCanonical(byte[] frame) {
+        try {
+            assertThat(MessageCodec.encode(MessageCodec.decode(frame))).isEqualTo(frame);
+        } catch (MalformedDataException refusal) {
+            assertThat(refusal).message().isNotEmpty();
+        }
+    }
+}
