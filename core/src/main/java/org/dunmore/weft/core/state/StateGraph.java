@@ -132,6 +132,11 @@ public final class StateGraph {
         return key == null ? null : states.getEvent(frontier, key.index());
     }
 
+    /** Returns whether any state event that was ever authorized in the room refers to {@code userId}. */
+    public boolean namesUser(String userId) {
+        return keys.findUser(userId) != null;
+    }
+
     /** Returns whether {@code event} is an element of {@code frontier} or a causal ancestor of one. */
     public boolean includesEvent(int frontier, StateEvent event) {
         return merger.includesEvent(frontier, event.index);

@@ -55,6 +55,9 @@ class StateGraphTest {
         assertThat(room.findViolation(TestEvents.createMemberBody(ATTACKER, "@unknown:east", "ban")))
                 .isNotNull();
         room.graph.commit();
+        assertThat(List.of(ATTACKER, "@new:east", "@unknown:east"))
+                .filteredOn(room.graph::namesUser)
+                .containsExactly(ATTACKER);
         assertThat(countStoredBytes()).isPositive().isEqualTo(committedBytes);
     }
 
