@@ -1,0 +1,45 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.random.RandomGenerator;
+
+/** The path of packets from one server to another. */
+final class Route {
+    final SimulatedServer source;
+    final SimulatedServer target;
+
+    SimulatedLink link;
+    boolean blocked;
+    long byteCount;
+    long droppedByteCount;
+    long handshakeCount;
+
+    private final EventQueue queue;
+    private final RandomGenerator random;
+
+    Route(
+            SimulatedServer source,
+            SimulatedServer target,
+            SimulatedLink link,
+            EventQueue queue,
+            RandomGenerator random) {
+        this.source = source;
+        this.target = target;
+        this.link = link;
+        this.queue = queue;
+        this.random = random;
+    }
+
+    /** Sends {@code bytes} of IP packets. Runs {@code onLost} instead of {@code onArrived} if they are dropped. */
+    void transmit(int bytes, Runnable onArrived, Runnable onLost) {
+        if (blocked) {
+            droppedByteCount += bytes;
+            queue.schedule(0, onLost);
+            return;
+        }
+        byteCount += bytes;
+        boolean lost = link.lossProbability > 0 && random.nextDouble() < link.lossProbability;
+        queue.schedule(
+                link.enqueue(queue.getNowMicros(), bytes),
+                () -> (lost || blocked || !target.isPowered() ? onLost : onArrived).run());
+    }
+}

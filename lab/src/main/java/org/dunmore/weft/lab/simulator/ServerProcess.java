@@ -1,0 +1,253 @@
+package org.dunmore.weft.lab.simulator;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.NodeSettings;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.TimeSource;
+
+/** One run of a server, from a start to a crash: the production {@link Node}, and the driver of its effects. */
+public final class ServerProcess implements TimeSource {
+    private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final int MAX_POLL_LATENCY_MICROS = 200;
+
+    /** The time that a poll with remaining work stands for. */
+    private static final long SLICE_MICROS = 1000;
+
+    private record SyncWaiter(long writeCount, Runnable action) {}
+
+    final SimulatedDisk disk;
+
+    private final Simulation simulation;
+    private final EventQueue queue;
+    private final SimulatedServer server;
+    private final ServerIdentity identity;
+    private final SplittableRandom random;
+    private final long startMillis;
+    private final Node node;
+    private final Long2ObjectOpenHashMap<SimulatedConnection> connectionsById = new Long2ObjectOpenHashMap<>();
+    private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
+
+    private Protocol protocol;
+    private boolean stopped;
+    private boolean paused;
+    private boolean inTask;
+    private boolean syncing;
+    private boolean pollRequested;
+    private long timerMicros = Long.MAX_VALUE;
+
+    ServerProcess(Simulation simulation, SimulatedServer server, MemoryStore store, NodeSettings settings) {
+        this.simulation = simulation;
+        this.server = server;
+        queue = simulation.queue;
+        identity = server.getIdentity();
+        random = simulation.getRandom().split();
+        startMillis = queue.getNowMillis();
+        disk = new SimulatedDisk(store);
+        node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
+        protocol = node;
+    }
+
+    public SimulatedServer getServer() {
+        return server;
+    }
+
+    public Node getNode() {
+        return node;
+    }
+
+    public ServerIdentity getIdentity() {
+        return identity;
+    }
+
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return queue.getNowMillis() - startMillis;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return EPOCH_MILLIS + queue.getNowMillis() + server.getClockSkewMillis();
+    }
+
+    /** Runs {@code task} on the event loop, at once unless that is paused or busy, and then polls the protocol. */
+    public void runTask(Runnable task) {
+        executeTask(() -> {
+            task.run();
+            requestPoll(random.nextInt(MAX_POLL_LATENCY_MICROS));
+        });
+    }
+
+    /** Resets both ends of the connections to {@code remoteServer}, as a NAT that has lost its table does. */
+    public void resetConnections(SimulatedServer remoteServer) {
+        for (SimulatedConnection connection : List.copyOf(connections)) {
+            if (connection.remoteServer.equals(remoteServer)) {
+                connection.socket.close(true);
+                connection.onReset();
+            }
+        }
+    }
+
+    void start(Protocol wrappedProtocol) {
+        protocol = wrappedProtocol;
+        runTask(() -> {});
+    }
+
+    void stop(boolean sendsResets) {
+        stopped = true;
+        tasks.clear();
+        List.copyOf(connections).forEach(connection -> connection.close(sendsResets));
+    }
+
+    Protocol getProtocol() {
+        return protocol;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void setPaused(boolean value) {
+        paused = value;
+        connections.forEach(SimulatedConnection::updateReading);
+        runTask(() -> {});
+    }
+
+    /** Runs {@code action} once all writes so far are durable. Concurrent calls share a sync. */
+    void runAfterSync(Runnable action) {
+        syncWaiters.add(new SyncWaiter(disk.getWriteCount(), action));
+        executeTask(this::advanceSync);
+    }
+
+    TcpSocket acceptSocket(SimulatedServer remoteServer) {
+        SimulatedConnection connection = new SimulatedConnection(simulation, this, remoteServer, false);
+        connections.add(connection);
+        return connection.socket;
+    }
+
+    void registerConnection(long id, SimulatedConnection connection) {
+        if (connectionsById.put(id, connection) != null) {
+            throw new AssertionError(server + " reused connection ID " + id);
+        }
+    }
+
+    void removeConnection(long id, SimulatedConnection connection) {
+        connectionsById.remove(id, connection);
+        connections.remove(connection);
+    }
+
+    private void executeTask(Runnable task) {
+        if (stopped) {
+            return;
+        }
+        tasks.add(task);
+        if (!inTask) {
+            inTask = true;
+            while (!paused && !tasks.isEmpty()) {
+                tasks.remove().run();
+                disk.finishTask();
+            }
+            inTask = false;
+        }
+    }
+
+    private void advanceSync() {
+        while (!syncWaiters.isEmpty() && syncWaiters.element().writeCount <= disk.getDurableWriteCount()) {
+            runTask(syncWaiters.remove().action);
+        }
+        if (!syncing && !syncWaiters.isEmpty()) {
+            syncing = true;
+            long writeCount = disk.getWriteCount();
+            long latencyMicros = server.getSyncMillis() * 1000L;
+            queue.schedule(latencyMicros / 2 + random.nextLong(latencyMicros + 1), () -> {
+                disk.markDurable(writeCount);
+                syncing = false;
+                executeTask(this::advanceSync);
+            });
+        }
+    }
+
+    private void requestPoll(long delayMicros) {
+        if (!pollRequested) {
+            pollRequested = true;
+            queue.schedule(delayMicros, () -> executeTask(this::pollProtocol));
+        }
+    }
+
+    private void pollProtocol() {
+        pollRequested = false;
+        long writeCount = disk.getWriteCount();
+        long delayMillis = protocol.poll();
+        List<Effect> effects = protocol.drainEffects();
+        simulation.checker.checkProcess(this);
+        if (!effects.isEmpty()) {
+            Set<SimulatedConnection> unflushedConnections = new LinkedHashSet<>();
+            effects.forEach(effect -> performEffect(effect, unflushedConnections));
+            unflushedConnections.forEach(SimulatedConnection::flush);
+        }
+        long dueMicros = queue.getNowMicros() + delayMillis * 1000;
+        if (delayMillis == 0 || disk.getWriteCount() != writeCount) {
+            requestPoll(SLICE_MICROS);
+        } else if (dueMicros < timerMicros) {
+            timerMicros = dueMicros;
+            queue.schedule(delayMillis * 1000, () -> {
+                if (timerMicros == dueMicros) {
+                    timerMicros = Long.MAX_VALUE;
+                    requestPoll(0);
+                }
+            });
+        }
+    }
+
+    private void performEffect(Effect effect, Set<SimulatedConnection> unflushedConnections) {
+        switch (effect) {
+            case Effect.Dial(long id, String address) -> dial(id, address);
+            case Effect.Secure(long id) -> applyToConnection(id, SimulatedConnection::startTls);
+            case Effect.Send(long id, byte[] frame) ->
+                applyToConnection(id, connection -> {
+                    simulation.notifyFrameSent(server, connection.remoteServer, frame);
+                    connection.writeFrame(frame);
+                    unflushedConnections.add(connection);
+                });
+            case Effect.SetReading(long id, boolean enabled) ->
+                applyToConnection(id, connection -> connection.setReading(enabled));
+            case Effect.Close(long id) -> applyToConnection(id, connection -> connection.close(true));
+            case Effect.Sync(long token) -> runAfterSync(() -> protocol.onSynced(token));
+        }
+    }
+
+    private void dial(long id, String address) {
+        SimulatedServer target = simulation.getNetwork().findServer(address);
+        if (target == null) {
+            runTask(() -> protocol.onClosed(id));
+            return;
+        }
+        SimulatedConnection connection = new SimulatedConnection(simulation, this, target, true);
+        connections.add(connection);
+        registerConnection(id, connection);
+        connection.dial(id);
+    }
+
+    private void applyToConnection(long id, Consumer<SimulatedConnection> action) {
+        SimulatedConnection connection = connectionsById.get(id);
+        if (connection != null) {
+            action.accept(connection);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The routes between all servers. Cuts drop packets silently. Byte counts include IP, TCP and TLS overhead. */
+public final class SimulatedNetwork {
+    private static final long LOCAL_BITS_PER_SECOND = 1_000_000_000;
+    private static final long LOCAL_DELAY_MICROS = 250;
+
+    private final EventQueue queue;
+    private final RandomGenerator random;
+    private final List<List<Route>> routes = new ArrayList<>();
+    private final List<SimulatedLink> interfaces = new ArrayList<>();
+    private final Map<String, SimulatedServer> serversByAddress = new LinkedHashMap<>();
+
+    SimulatedNetwork(EventQueue queue, RandomGenerator random) {
+        this.queue = queue;
+        this.random = random;
+    }
+
+    /** Routes all traffic between two groups over one shared link, and returns its two directions. */
+    public List<SimulatedLink> addLink(
+            List<SimulatedServer> first,
+            List<SimulatedServer> second,
+            long bitsPerSecond,
+            int roundTripMillis,
+            double lossProbability) {
+        SimulatedLink forward = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability);
+        SimulatedLink backward = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability);
+        selectRoutes(first, second).forEach(route -> route.link = forward);
+        selectRoutes(second, first).forEach(route -> route.link = backward);
+        return List.of(forward, backward);
+    }
+
+    /** Drops all packets between two groups, in addition to earlier cuts. */
+    public void cut(List<SimulatedServer> first, List<SimulatedServer> second) {
+        block(first, second);
+        block(second, first);
+    }
+
+    /** Drops all packets between {@code server} and every other server. */
+    public void isolate(SimulatedServer server) {
+        cut(List.of(server), List.copyOf(serversByAddress.values()));
+    }
+
+    /** Drops the packets from {@code sources} to {@code targets}, but not those in the other direction. */
+    public void block(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+        selectRoutes(sources, targets).forEach(route -> route.blocked = true);
+    }
+
+    /** Ends the cuts between two groups. */
+    public void heal(List<SimulatedServer> first, List<SimulatedServer> second) {
+        Stream.concat(selectRoutes(first, second), selectRoutes(second, first)).forEach(route -> route.blocked = false);
+    }
+
+    /** Ends all cuts. */
+    public void heal() {
+        routes.forEach(row -> row.forEach(route -> route.blocked = false));
+    }
+
+    /** Returns whether both servers run, packets pass in both directions, and one of them can dial the other. */
+    public boolean canConnect(SimulatedServer first, SimulatedServer second) {
+        return first.isRunning()
+                && second.isRunning()
+                && !(first.isBehindNat() && second.isBehindNat())
+                && !getRoute(first, second).blocked
+                && !getRoute(second, first).blocked;
+    }
+
+    /** Returns the bytes that have crossed from {@code sources} to {@code targets}. */
+    public long countBytes(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+        return selectRoutes(sources, targets)
+                .mapToLong(route -> route.byteCount)
+                .sum();
+    }
+
+    /** Returns the bytes from {@code sources} to {@code targets} that a cut has dropped. */
+    public long countDroppedBytes(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+        return selectRoutes(sources, targets)
+                .mapToLong(route -> route.droppedByteCount)
+                .sum();
+    }
+
+    /** Returns the TLS handshakes that {@code sources} have started with {@code targets}. */
+    public long countHandshakes(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+        return selectRoutes(sources, targets)
+                .mapToLong(route -> route.handshakeCount)
+                .sum();
+    }
+
+    void addServer(SimulatedServer server) {
+        serversByAddress.put(server.getAddress(), server);
+        interfaces.add(new SimulatedLink(LOCAL_BITS_PER_SECOND, LOCAL_DELAY_MICROS, 0));
+        routes.add(new ArrayList<>());
+        for (SimulatedServer other : serversByAddress.values()) {
+            addRoute(server, other);
+            if (!other.equals(server)) {
+                addRoute(other, server);
+            }
+        }
+    }
+
+    @Nullable
+    SimulatedServer findServer(String address) {
+        return serversByAddress.get(address);
+    }
+
+    Route getRoute(SimulatedServer source, SimulatedServer target) {
+        return routes.get(source.getIndex()).get(target.getIndex());
+    }
+
+    private void addRoute(SimulatedServer source, SimulatedServer target) {
+        routes.get(source.getIndex()).add(new Route(source, target, interfaces.get(source.getIndex()), queue, random));
+    }
+
+    private Stream<Route> selectRoutes(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+        return sources.stream().flatMap(source -> targets.stream().map(target -> getRoute(source, target)));
+    }
+}

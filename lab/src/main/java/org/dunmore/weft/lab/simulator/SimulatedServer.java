@@ -1,0 +1,228 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Function;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.NodeSettings;
+import org.dunmore.weft.federation.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: its configuration, clock and disk, and the process that runs on it. Settings apply at the next start. */
+public final class SimulatedServer {
+    /** A copy of a disk, for {@link #restoreDisk}. */
+    public static final class Snapshot {
+        private final MemoryStore store;
+
+        private Snapshot(MemoryStore store) {
+            this.store = store;
+        }
+    }
+
+    private final Simulation simulation;
+    private final int index;
+    private final String name;
+
+    private ServerIdentity identity;
+    private MemoryStore store = new MemoryStore();
+    private @Nullable ServerProcess process;
+    private @Nullable Function<ServerProcess, Protocol> protocolWrapper;
+    private @Nullable List<SimulatedServer> seeds;
+    private String site = "";
+    private boolean metered;
+    private boolean behindNat;
+    private boolean powered = true;
+    private long clockSkewMillis;
+    private int syncMillis = 2;
+
+    SimulatedServer(Simulation simulation, int index) {
+        this.simulation = simulation;
+        this.index = index;
+        name = "s" + index + ".weft.test";
+        identity = Identities.getIdentity(name, 1);
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public ServerIdentity getIdentity() {
+        return identity;
+    }
+
+    public SimulatedUser getUser(String localpart) {
+        return new SimulatedUser(simulation, this, "@" + localpart + ":" + name);
+    }
+
+    public void setSite(String site) {
+        this.site = site;
+    }
+
+    public void setMetered(boolean metered) {
+        this.metered = metered;
+    }
+
+    public void setBehindNat(boolean behindNat) {
+        this.behindNat = behindNat;
+    }
+
+    /** Replaces the default seeds, which are the first three servers that are not behind NAT. */
+    public void setSeeds(List<SimulatedServer> seeds) {
+        this.seeds = seeds;
+    }
+
+    /** Puts a wrapper between the node and its driver at each start. The promises do not cover such a server. */
+    public void setProtocolWrapper(Function<ServerProcess, Protocol> wrapper) {
+        protocolWrapper = wrapper;
+    }
+
+    /** Sets the error of the wall clock, at once. */
+    public void setClockSkewMillis(long clockSkewMillis) {
+        this.clockSkewMillis = clockSkewMillis;
+    }
+
+    /** Sets the mean latency of a sync, at once. */
+    public void setSyncMillis(int syncMillis) {
+        this.syncMillis = syncMillis;
+    }
+
+    public boolean isHonest() {
+        return protocolWrapper == null;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public ServerProcess getProcess() {
+        return requireNonNull(process, () -> name + " is not running");
+    }
+
+    public Node getNode() {
+        return getProcess().getNode();
+    }
+
+    public @Nullable Room findRoom(RoomId roomId) {
+        return getNode().getRooms().findRoom(roomId);
+    }
+
+    public Room getRoom(RoomId roomId) {
+        return requireNonNull(findRoom(roomId), () -> name + " holds no event of " + roomId);
+    }
+
+    public boolean hasEvent(RoomId roomId, EventId eventId) {
+        Room room = findRoom(roomId);
+        return room != null && room.findPosition(eventId) >= 0;
+    }
+
+    /** Returns whether a local user is joined in this server's own current state. */
+    public boolean isJoined(RoomId roomId) {
+        Room room = findRoom(roomId);
+        return room != null && room.getServers().getJoinedServers().contains(name);
+    }
+
+    public void start() {
+        requireStopped();
+        List<SimulatedServer> seedServers = seeds != null
+                ? seeds
+                : simulation.getServers().stream()
+                        .filter(server -> !server.behindNat)
+                        .limit(3)
+                        .toList();
+        NodeSettings settings = new NodeSettings(
+                behindNat ? List.of() : List.of(getAddress()),
+                site,
+                metered,
+                seedServers.stream().map(SimulatedServer::getAddress).toList());
+        powered = true;
+        process = new ServerProcess(simulation, this, store, settings);
+        simulation.checker.checkStart(process);
+        process.start(protocolWrapper == null ? process.getNode() : protocolWrapper.apply(process));
+    }
+
+    /** Ends the process and loses unsynced writes. The kernel resets its connections and refuses new ones. */
+    public void kill() {
+        ServerProcess stoppedProcess = getProcess();
+        stoppedProcess.stop(powered);
+        store = stoppedProcess.disk.copyAfterCrash(simulation.getRandom());
+        process = null;
+    }
+
+    /** Like {@link #kill}, but the machine answers no packet until the next start. */
+    public void cutPower() {
+        powered = false;
+        kill();
+    }
+
+    /** Stops or resumes the process. Its clocks run on, and its kernel still accepts connections and bytes. */
+    public void setPaused(boolean paused) {
+        getProcess().setPaused(paused);
+    }
+
+    public void setStorageAvailable(boolean available) {
+        ServerProcess running = getProcess();
+        running.runTask(() -> running.getProtocol().setStorageAvailable(available));
+    }
+
+    /** Copies the disk as a crash at this moment would leave it. */
+    public Snapshot takeSnapshot() {
+        return new Snapshot(process == null ? store.copy() : process.disk.copyAfterCrash(simulation.getRandom()));
+    }
+
+    public void restoreDisk(Snapshot snapshot) {
+        requireStopped();
+        store = snapshot.store.copy();
+        simulation.checker.recordDiskLoss(this);
+    }
+
+    public void wipeDisk() {
+        restoreDisk(new Snapshot(new MemoryStore()));
+    }
+
+    /** Installs a key of the next generation. */
+    public void replaceKey() {
+        requireStopped();
+        identity = Identities.getIdentity(name, identity.certificate().generation() + 1);
+    }
+
+    @Override
+    public String toString() {
+        return "s" + index;
+    }
+
+    String getAddress() {
+        return name + ":8448";
+    }
+
+    boolean isBehindNat() {
+        return behindNat;
+    }
+
+    boolean isPowered() {
+        return powered;
+    }
+
+    long getClockSkewMillis() {
+        return clockSkewMillis;
+    }
+
+    int getSyncMillis() {
+        return syncMillis;
+    }
+
+    private void requireStopped() {
+        if (process != null) {
+            throw new IllegalStateException(name + " is running");
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user, who makes the calls that the client API makes. A future completes with the confirmation, after the sync. It
+ * fails with {@link UnauthorizedException} or {@link RemoteFailureException}, and never completes after a crash.
+ */
+public record SimulatedUser(Simulation simulation, SimulatedServer server, String id) {
+    /** Creates a room with {@code joinRule}, which is {@code public} or {@code invite}. */
+    public CompletableFuture<RoomId> createRoom(String joinRule) {
+        return runRequest(_ -> CompletableFuture.completedFuture(null), node -> {
+                    RoomRegistry rooms = node.getRooms();
+                    Room room = rooms.createRoom(id, "{\"room_version\":\"12\"}".getBytes(UTF_8));
+                    rooms.authorEvent(room, createMemberBody(this, "join"));
+                    rooms.authorEvent(room, createPowerLevelsBody(Map.of()));
+                    rooms.authorEvent(
+                            room, createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"" + joinRule + "\"}"));
+                    return new Result(room, room.getLength() - 1);
+                })
+                .thenApply(result -> result.room.getId());
+    }
+
+    /** Joins, asking {@code candidates} first for the history. */
+    public CompletableFuture<EventId> join(RoomId roomId, SimulatedServer... candidates) {
+        List<String> names = Stream.of(candidates).map(SimulatedServer::getName).toList();
+        return runRequest(
+                        node -> node.prepareJoin(roomId, id, names).thenCompose(_ -> node.prepareSend(roomId)),
+                        node -> {
+                            Room room = getRoom(roomId);
+                            StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, id);
+                            if (member != null && member.membership() == Membership.JOIN) {
+                                return new Result(room, member.position());
+                            }
+                            int position = node.getRooms()
+                                    .authorEvent(room, createMemberBody(this, "join"))
+                                    .getPosition();
+                            node.deleteInvite(id, roomId);
+                            return new Result(room, position);
+                        })
+                .thenApply(Result::getEventId);
+    }
+
+    public CompletableFuture<EventId> leave(RoomId roomId) {
+        return setMembership(roomId, this, "leave");
+    }
+
+    /** Invites, kicks ({@code leave}), bans or unbans ({@code leave}) {@code target}. */
+    public CompletableFuture<EventId> setMembership(RoomId roomId, SimulatedUser target, String membership) {
+        return sendEvents(roomId, List.of(createMemberBody(target, membership)));
+    }
+
+    /** Replaces all users' power levels. The creator must not be listed. */
+    public CompletableFuture<EventId> setPowerLevels(RoomId roomId, Map<SimulatedUser, Integer> levels) {
+        return sendEvents(roomId, List.of(createPowerLevelsBody(levels)));
+    }
+
+    public CompletableFuture<EventId> sendMessage(RoomId roomId) {
+        return sendMessages(roomId, 1, 40);
+    }
+
+    /** Sends messages of {@code textLength} random letters in one task, and completes with the last one's ID. */
+    public CompletableFuture<EventId> sendMessages(RoomId roomId, int count, int textLength) {
+        List<EventBody> bodies = new ArrayList<>();
+        char[] text = new char[textLength];
+        while (bodies.size() < count) {
+            for (int index = 0; index < textLength; index++) {
+                text[index] = (char) ('a' + simulation.getRandom().nextInt(26));
+            }
+            bodies.add(createBody(
+                    EventTypes.MESSAGE, null, "{\"msgtype\":\"m.text\",\"body\":\"" + new String(text) + "\"}"));
+        }
+        return sendEvents(roomId, bodies);
+    }
+
+    /** Authors events in one task, and completes with the last one's ID. */
+    public CompletableFuture<EventId> sendEvents(RoomId roomId, List<EventBody> bodies) {
+        return runRequest(node -> node.prepareSend(roomId), node -> {
+                    Room room = getRoom(roomId);
+                    bodies.forEach(body -> node.getRooms().authorEvent(room, body));
+                    return new Result(room, room.getLength() - 1);
+                })
+                .thenApply(Result::getEventId);
+    }
+
+    public EventBody createBody(String type, @Nullable String stateKey, String content) {
+        return new EventBody(id, type, stateKey, content.getBytes(UTF_8));
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+
+    private record Result(Room room, int position) {
+        EventId getEventId() {
+            return room.getEvent(position).getId();
+        }
+    }
+
+    private CompletableFuture<Result> runRequest(
+            Function<Node, CompletableFuture<?>> preparation, Function<Node, Result> action) {
+        ServerProcess process = server.getProcess();
+        CompletableFuture<Result> response = new CompletableFuture<>();
+        process.runTask(() -> {
+            var _ = preparation
+                    .apply(process.getNode())
+                    .thenApply(_ -> action.apply(process.getNode()))
+                    .whenComplete((result, failure) -> {
+                        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                        if (cause == null) {
+                            process.runAfterSync(() -> {
+                                simulation.checker.recordConfirmation(process, result.room, result.position);
+                                response.complete(result);
+                            });
+                        } else if (cause instanceof UnauthorizedException || cause instanceof RemoteFailureException) {
+                            response.completeExceptionally(cause);
+                        } else {
+                            // A future would hide an exception that is thrown here.
+                            simulation.schedule(0, () -> {
+                                throw new AssertionError("a request of " + id + " failed", cause);
+                            });
+                        }
+                    });
+        });
+        return response;
+    }
+
+    private Room getRoom(RoomId roomId) {
+        Room room = server.findRoom(roomId);
+        if (room == null) {
+            throw new UnauthorizedException(server + " holds no event of " + roomId);
+        }
+        return room;
+    }
+
+    private EventBody createMemberBody(SimulatedUser target, String membership) {
+        return createBody(EventTypes.MEMBER, target.id, "{\"membership\":\"" + membership + "\"}");
+    }
+
+    private EventBody createPowerLevelsBody(Map<SimulatedUser, Integer> levels) {
+        String users = levels.entrySet().stream()
+                .map(entry -> "\"" + entry.getKey().id + "\":" + entry.getValue())
+                .sorted()
+                .collect(Collectors.joining(","));
+        return createBody(EventTypes.POWER_LEVELS, "", "{\"users\":{" + users + "}}");
+    }
+}

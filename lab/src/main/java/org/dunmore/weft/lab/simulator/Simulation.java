@@ -1,0 +1,166 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+
+/**
+ * A federation of production nodes on a simulated network, clock and disk. The seed and the calls determine every
+ * step. A broken promise throws {@link AssertionError} out of the method that advances time.
+ */
+public final class Simulation {
+    /** P4's bound. */
+    public static final long CONVERGENCE_MILLIS = 60_000;
+
+    private static final long REQUEST_TIMEOUT_MILLIS = 600_000;
+    private static final long CONDITION_INTERVAL_MILLIS = 10;
+
+    /** Sees each frame when its sender's protocol emits it. */
+    @FunctionalInterface
+    public interface FrameListener {
+        void onFrame(SimulatedServer source, SimulatedServer target, byte[] frame);
+    }
+
+    final EventQueue queue = new EventQueue();
+    final PromiseChecker checker = new PromiseChecker();
+
+    private final SplittableRandom random;
+    private final SimulatedNetwork network;
+    private final List<SimulatedServer> servers = new ArrayList<>();
+    private final List<FrameListener> frameListeners = new ArrayList<>();
+
+    /** Creates servers that are not yet started, on one local network. */
+    public Simulation(long seed, int serverCount) {
+        random = new SplittableRandom(seed);
+        network = new SimulatedNetwork(queue, random.split());
+        for (int index = 0; index < serverCount; index++) {
+            servers.add(new SimulatedServer(this, index));
+            network.addServer(servers.getLast());
+        }
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public SplittableRandom getRandom() {
+        return random;
+    }
+
+    public long getNowMillis() {
+        return queue.getNowMillis();
+    }
+
+    public SimulatedServer getServer(int index) {
+        return servers.get(index);
+    }
+
+    public List<SimulatedServer> getServers() {
+        return Collections.unmodifiableList(servers);
+    }
+
+    public List<SimulatedServer> selectServers(int... indexes) {
+        return IntStream.of(indexes).mapToObj(servers::get).toList();
+    }
+
+    /** Returns the default user of a server. */
+    public SimulatedUser getUser(int serverIndex) {
+        return getServer(serverIndex).getUser("u0");
+    }
+
+    public void addFrameListener(FrameListener listener) {
+        frameListeners.add(listener);
+    }
+
+    /** Starts every server that is not running, and lets the directory spread. */
+    public void startServers() {
+        servers.stream().filter(server -> !server.isRunning()).forEach(SimulatedServer::start);
+        runFor(2000);
+    }
+
+    /** Creates a public room on the first of {@code members}, joins the others' default users, and converges. */
+    public RoomId createRoom(List<SimulatedServer> members) {
+        SimulatedServer creator = members.getFirst();
+        RoomId roomId = await(getUser(creator.getIndex()).createRoom("public"));
+        members.stream()
+                .skip(1)
+                .map(server -> getUser(server.getIndex()).join(roomId, creator))
+                .toList()
+                .forEach(this::await);
+        awaitConvergence(roomId, members);
+        return roomId;
+    }
+
+    public void schedule(long delayMillis, Runnable action) {
+        queue.schedule(delayMillis * 1000, action);
+    }
+
+    public void runFor(long millis) {
+        long endMicros = queue.getNowMicros() + millis * 1000;
+        while (queue.runNext(endMicros)) {
+            // Each call runs one step.
+        }
+    }
+
+    /** Runs until {@code condition} holds, and returns the elapsed milliseconds. Fails after {@code timeoutMillis}. */
+    public long runUntil(BooleanSupplier condition, long timeoutMillis, Supplier<String> description) {
+        long startMillis = getNowMillis();
+        while (!condition.getAsBoolean()) {
+            if (getNowMillis() - startMillis >= timeoutMillis) {
+                throw new AssertionError("timeout after " + timeoutMillis + " ms: " + description.get());
+            }
+            runFor(CONDITION_INTERVAL_MILLIS);
+        }
+        return getNowMillis() - startMillis;
+    }
+
+    /** Runs until a request ends, and returns its result or throws its cause in a {@code CompletionException}. */
+    public <T> T await(CompletableFuture<T> request) {
+        runUntil(request::isDone, REQUEST_TIMEOUT_MILLIS, () -> "the request has no response");
+        return request.join();
+    }
+
+    /** Runs until {@code members} hold the same events, for at most 60 s, and returns the elapsed milliseconds. */
+    public long awaitConvergence(RoomId roomId, List<SimulatedServer> members) {
+        long elapsedMillis = runUntil(
+                () -> hasConverged(roomId, members),
+                CONVERGENCE_MILLIS,
+                () -> "P4: "
+                        + members.stream()
+                                .map(server -> describeRoom(server, roomId))
+                                .toList());
+        checker.checkEqualState(roomId, members);
+        return elapsedMillis;
+    }
+
+    public boolean hasConverged(RoomId roomId, List<SimulatedServer> members) {
+        return members.stream().allMatch(server -> server.findRoom(roomId) != null)
+                && members.stream()
+                                .map(server -> server.getRoom(roomId).getTipIds())
+                                .distinct()
+                                .count()
+                        <= 1;
+    }
+
+    void notifyFrameSent(SimulatedServer source, SimulatedServer target, byte[] frame) {
+        for (FrameListener listener : frameListeners) {
+            listener.onFrame(source, target, frame);
+        }
+    }
+
+    static String describeRoom(SimulatedServer server, RoomId roomId) {
+        Room room = server.findRoom(roomId);
+        return server
+                + (room == null
+                        ? ": no events"
+                        : ": " + room.getLength() + " events, "
+                                + room.getTipIds().size() + " tips");
+    }
+}
