@@ -22,6 +22,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** All rooms of one server, and the authoring of that server's own events. */
 public final class RoomRegistry {
     private static final int SEGMENT_CACHE_BYTES = 12 << 20;
+    private static final long MAX_TIMESTAMP_ADVANCE_MILLIS = 300_000;
 
     final EventCodec codec = new EventCodec();
 
@@ -219,8 +221,16 @@ public final class RoomRegistry {
                 origin == null ? 1 : origin.getLatestBranch().headSequence + 1,
                 origin == null ? EventId.ZERO : origin.getLatestBranch().headId,
                 parents,
-                wallClock.getAsLong(),
+                selectTimestamp(room, body),
                 body);
+    }
+
+    /** Resolution orders state events by timestamp, so one must be later than the event that it replaces. */
+    private long selectTimestamp(Room room, EventBody body) {
+        long now = wallClock.getAsLong();
+        String stateKey = body.stateKey();
+        StateEvent replaced = stateKey == null ? null : room.getCurrentState().get(body.type(), stateKey);
+        return replaced == null ? now : Math.clamp(replaced.timestamp() + 1, now, now + MAX_TIMESTAMP_ADVANCE_MILLIS);
     }
 
     private StoredEvent appendOwnEvent(Room room, Event event, int[] parentPositions, int frontier) {

@@ -20,6 +20,7 @@ import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
+import org.dunmore.weft.server.client.timeline.TimelineApi;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.Receipts;
@@ -29,6 +30,7 @@ import org.dunmore.weft.server.http.Router;
 public final class ClientApi {
     private final Router router = new Router();
     private final Accounts accounts;
+    private final TimelineApi timeline;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
@@ -60,11 +62,20 @@ public final class ClientApi {
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
-        AccountData accountData = new AccountData(context.store(), stream, _ -> {});
-        Receipts receipts = new Receipts(context, rooms, accountData, stream, _ -> {});
+        AccountData accountData =
+                new AccountData(context.store(), stream, userId -> getTimeline().wakeUser(userId));
+        Receipts receipts = new Receipts(
+                context, rooms, accountData, stream, room -> getTimeline().wakeRoom(room));
         filters.addRoutes(routes);
         accountData.addRoutes(routes);
         receipts.addRoutes(routes);
+        timeline = new TimelineApi(
+                context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
+        timeline.addRoutes(router);
+    }
+
+    private TimelineApi getTimeline() {
+        return timeline;
     }
 
     public Router getRouter() {

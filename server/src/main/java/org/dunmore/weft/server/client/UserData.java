@@ -1,0 +1,69 @@
+package org.dunmore.weft.server.client;
+
+import java.util.List;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.Memberships;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.Counter;
+import org.dunmore.weft.server.client.room.Transactions;
+import org.dunmore.weft.server.client.timeline.UserDataSource;
+import org.dunmore.weft.server.client.timeline.Viewer;
+import org.dunmore.weft.server.client.userdata.AccountData;
+import org.dunmore.weft.server.client.userdata.Filters;
+import org.dunmore.weft.server.client.userdata.Receipts;
+import org.dunmore.weft.server.http.Request;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Supplies the reading endpoints with the data that the other endpoints store. */
+record UserData(
+        SessionRouter routes,
+        Transactions transactions,
+        Memberships memberships,
+        Filters filters,
+        Counter stream,
+        AccountData accountData,
+        Receipts receipts)
+        implements UserDataSource {
+    @Override
+    public Viewer authenticate(Request request) {
+        Session session = routes.authenticate(request);
+        return new Viewer(session.userId(), session.deviceId());
+    }
+
+    @Override
+    public @Nullable String findTransactionId(Viewer viewer, Room room, int position) {
+        return transactions.findTransactionId(viewer.deviceId(), room, position);
+    }
+
+    @Override
+    public @Nullable JsonNode findFilter(String userId, String filterId) {
+        return filters.findFilter(userId, filterId);
+    }
+
+    @Override
+    public long getStreamPosition() {
+        return stream.getValue();
+    }
+
+    @Override
+    public List<byte[]> getAccountData(String userId, @Nullable Room room, long sincePosition) {
+        return accountData.renderEvents(userId, room, sincePosition);
+    }
+
+    @Override
+    public byte @Nullable [] getReceiptEvent(String userId, Room room, long sincePosition) {
+        return receipts.renderEvent(userId, room, sincePosition);
+    }
+
+    @Override
+    public int getReadPosition(String userId, Room room) {
+        return receipts.getReadPosition(userId, room);
+    }
+
+    @Override
+    public boolean isForgotten(String userId, Room room) {
+        return memberships.isForgotten(userId, room);
+    }
+}
