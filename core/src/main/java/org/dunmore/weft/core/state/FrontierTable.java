@@ -29,6 +29,8 @@ final class FrontierTable {
     /** An open-addressing table of frontier IDs, with 0 in free buckets. */
     private int[] buckets = new int[16];
 
+    private int indexedCount;
+
     static int getSingleton(int eventIndex) {
         return 2 * eventIndex + 1;
     }
@@ -110,6 +112,7 @@ final class FrontierTable {
             identity.clear();
             identity.writeBytes(listing, 0, headerLength).writeBytes(Sha256.hash(listing));
         }
+        indexRecords();
         int existing = buckets[findBucket(identity.getBuffer(), 0, identity.size())];
         if (existing != 0) {
             return existing;
@@ -120,9 +123,10 @@ final class FrontierTable {
             inputs.forEach(inputSection::writeVarint);
         }
         record.writeSizedBytes(inputSection.toByteArray());
-        int offset = recordBytes;
+        recordOffsets.add(recordBytes);
         appendBytes(record.getBuffer(), 0, record.size());
-        return addRecord(offset);
+        indexRecords();
+        return 2 * size();
     }
 
     /** Removes the records after the first {@code size}. */
@@ -131,6 +135,7 @@ final class FrontierTable {
             // Records enter the table in ID order, so no probe sequence of an older one passes the newest.
             buckets[findBucket(2 * size())] = 0;
             recordBytes = recordOffsets.popInt();
+            indexedCount--;
         }
     }
 
@@ -146,7 +151,7 @@ final class FrontierTable {
         int offsetShift = recordBytes - section.getOffset();
         appendBytes(section.getBuffer(), section.getOffset(), section.getRemaining());
         while (section.getRemaining() > 0) {
-            addRecord(section.getOffset() + offsetShift);
+            recordOffsets.add(section.getOffset() + offsetShift);
             section.skip(section.readVarint());
             section.skip(section.readVarint());
         }
@@ -158,18 +163,16 @@ final class FrontierTable {
         recordBytes += length;
     }
 
-    private int addRecord(int offset) {
-        recordOffsets.add(offset);
-        int newFrontier = 2 * size();
-        int firstUnindexed = newFrontier;
+    /** Adds new records to {@link #buckets}. Loading leaves this to the first merge, which then hashes each once. */
+    private void indexRecords() {
         if (2 * size() > buckets.length) {
-            buckets = new int[2 * buckets.length];
-            firstUnindexed = 2;
+            buckets = new int[HashCommon.nextPowerOfTwo(2 * size())];
+            indexedCount = 0;
         }
-        for (int frontier = firstUnindexed; frontier <= newFrontier; frontier += 2) {
+        while (indexedCount < size()) {
+            int frontier = 2 * ++indexedCount;
             buckets[findBucket(frontier)] = frontier;
         }
-        return newFrontier;
     }
 
     private int findBucket(int frontier) {
