@@ -2,10 +2,10 @@ package org.dunmore.weft.server.client;
 
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
+import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.timeline.UserDataSource;
 import org.dunmore.weft.server.client.timeline.Viewer;
