@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,13 @@ final class SyncEndpoint {
 
     private final TimelineServices services;
     private final EventLoop eventLoop;
+    private final TimeSource time;
     private final Map<String, Set<Poll>> pollsByUser = new HashMap<>();
     private final Map<Integer, Set<Poll>> pollsByRoomNumber = new HashMap<>();
     private boolean membershipUpdateQueued;
 
-    SyncEndpoint(TimelineServices services, EventLoop eventLoop) {
+    SyncEndpoint(TimelineServices services, EventLoop eventLoop, TimeSource time) {
+        this.time = time;
         this.services = services;
         this.eventLoop = eventLoop;
     }
@@ -85,7 +88,7 @@ final class SyncEndpoint {
         private final Request request;
         private final Viewer viewer;
         private final SyncOptions options;
-        private final long deadlineNanos;
+        private final long deadlineMillis;
 
         /** Advances past events that the client is not shown. */
         private @Nullable SyncToken token;
@@ -99,7 +102,7 @@ final class SyncEndpoint {
             this.viewer = viewer;
             this.options = options;
             this.token = token;
-            deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+            deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
         }
 
         void wake() {
@@ -161,11 +164,11 @@ final class SyncEndpoint {
         }
 
         private void handleBatch(SyncBatch batch) {
-            long remainingNanos = deadlineNanos - System.nanoTime();
+            long remainingMillis = deadlineMillis - time.getMonotonicMillis();
             if (token == null
                     || options.fullState()
                     || !batch.isEmpty()
-                    || (remainingNanos <= 0 && !batch.hasBacklog())) {
+                    || (remainingMillis <= 0 && !batch.hasBacklog())) {
                 response.complete(batch.toResponse());
                 return;
             }
@@ -183,7 +186,7 @@ final class SyncEndpoint {
                     .forEach(number -> pollsByRoomNumber
                             .computeIfAbsent(number, _ -> new LinkedHashSet<>())
                             .add(this));
-            timer = eventLoop.schedule(this::wake, remainingNanos, TimeUnit.NANOSECONDS);
+            timer = eventLoop.schedule(this::wake, remainingMillis, TimeUnit.MILLISECONDS);
         }
 
         private void unregister() {

@@ -36,8 +36,9 @@ public final class TimelineApi {
                 new RoomSummaries(),
                 new SyncTokens(context.store(), rooms),
                 new WorkQueue(context.eventLoop()));
-        sync = new SyncEndpoint(services, context.eventLoop());
+        sync = new SyncEndpoint(services, context.eventLoop(), context.time());
         rooms.addAppendListener(sync::handleAppend);
+        AutoSealer.startPolling(context);
         context.gateway().addInviteListener(sync::wakeUser);
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(
