@@ -2,12 +2,14 @@ package org.dunmore.weft.lab.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Optional;
 import org.dunmore.weft.lab.cluster.ServerEndpoint;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import tools.jackson.databind.JsonNode;
@@ -21,9 +23,12 @@ final class AdminClient implements AutoCloseable {
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    JsonNode getSummary(ServerEndpoint server, String roomId) throws IOException, InterruptedException {
+    /** Returns nothing if the server holds no event of the room. */
+    Optional<JsonNode> findSummary(ServerEndpoint server, String roomId) throws IOException, InterruptedException {
         try (InputStream body = openResponse(server, createRequest(server, getRoomPath(roomId)))) {
-            return JsonMapper.shared().readTree(body);
+            return Optional.of(JsonMapper.shared().readTree(body));
+        } catch (FileNotFoundException _) {
+            return Optional.empty();
         }
     }
 
@@ -55,8 +60,9 @@ final class AdminClient implements AutoCloseable {
             return response.body();
         }
         try (InputStream body = response.body()) {
-            throw new IOException("server %d answered %s with status %d: %s"
-                    .formatted(server.index(), request, response.statusCode(), new String(body.readAllBytes(), UTF_8)));
+            String message = "server %d answered %s with status %d: %s"
+                    .formatted(server.index(), request, response.statusCode(), new String(body.readAllBytes(), UTF_8));
+            throw response.statusCode() == 404 ? new FileNotFoundException(message) : new IOException(message);
         }
     }
 

@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.Tasks;
-import tools.jackson.databind.JsonNode;
 
 /** Compares the tips and state of rooms through the admin API. Every host must make the same calls. */
 final class DigestComparison {
@@ -18,7 +17,7 @@ final class DigestComparison {
     /** Servers that must be equal in a room. */
     record Group(int room, List<Integer> servers) {}
 
-    /** {@code digests} is empty if the server did not answer with a summary. */
+    /** {@code digests} is empty if the server did not answer. Servers that all lost a room with their disks are equal. */
     record Digest(int group, int server, String digests, long eventCount) {}
 
     /** @param roundCount 1 if the servers were equal at once */
@@ -63,7 +62,7 @@ final class DigestComparison {
         return digests.stream().collect(Collectors.groupingBy(Digest::digests)).values().stream()
                 .map(equal -> "servers " + equal.stream().map(Digest::server).toList()
                         + (equal.getFirst().digests.isEmpty()
-                                ? " have no summary"
+                                ? " did not answer"
                                 : " have " + equal.getFirst().eventCount + " events, digests "
                                         + equal.getFirst().digests))
                 .collect(Collectors.joining("; "));
@@ -81,16 +80,16 @@ final class DigestComparison {
         return Tasks.mapItems(unknown, MAX_CONCURRENT_REQUESTS, digest -> {
             try {
                 Accounts accounts = context.accounts();
-                JsonNode summary = context.admin()
-                        .getSummary(
-                                accounts.getServer(digest.server), accounts.getRoomId(groups.get(digest.group).room));
-                String digests = summary.required("events_digest").asString() + "/"
-                        + summary.required("state_digest").asString();
-                return new Digest(
-                        digest.group,
-                        digest.server,
-                        digests,
-                        summary.required("event_count").asLong());
+                return context.admin()
+                        .findSummary(
+                                accounts.getServer(digest.server), accounts.getRoomId(groups.get(digest.group).room))
+                        .map(summary -> new Digest(
+                                digest.group,
+                                digest.server,
+                                summary.required("events_digest").asString() + "/"
+                                        + summary.required("state_digest").asString(),
+                                summary.required("event_count").asLong()))
+                        .orElse(new Digest(digest.group, digest.server, "absent", 0));
             } catch (IOException _) {
                 return digest;
             }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,8 +52,11 @@ final class RunAudit {
                 ServerEndpoint server = context.accounts().getServer(read.server);
                 String roomId = context.accounts().getRoomId(read.room);
                 try {
-                    JsonNode summary = context.admin().getSummary(server, roomId);
-                    summaries.writeRecord(Map.of("server", read.server, "room", read.room, "summary", summary));
+                    Optional<JsonNode> summary = context.admin().findSummary(server, roomId);
+                    if (summary.isEmpty()) {
+                        return;
+                    }
+                    summaries.writeRecord(Map.of("server", read.server, "room", read.room, "summary", summary.get()));
                     if (read.includesHistory) {
                         MatrixClient reader = context.accounts().getReader(read.server);
                         writeEvents(histories, read, readHistory(reader, roomId));
