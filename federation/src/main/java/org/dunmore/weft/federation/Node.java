@@ -17,6 +17,8 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.fanout.DirectDissemination;
+import org.dunmore.weft.federation.fanout.MemberAudit;
+import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.gateway.HandOvers;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
@@ -82,13 +84,20 @@ public final class Node implements Protocol, RoomGateway {
         peers = new PeerManager(context, new PeerListener());
         handOvers = new HandOvers(context, peers);
         replicator = new Replicator(
-                context, peers, replica -> new DirectDissemination(context, peers, replica), handOvers::startHandOver);
+                context,
+                peers,
+                replica -> switch (settings.design()) {
+                    case TREE -> new TreeDissemination(context, peers, replica);
+                    case DIRECT -> new DirectDissemination(context, peers, replica);
+                },
+                handOvers::startHandOver);
         requests = new Requests(scheduler, peers);
         holderCounter = new HolderCounter(scheduler, replicator, requests);
         joinFetcher = new JoinFetcher(context, peers, replicator);
         inviteInbox = new InviteInbox(context);
         outbox = new MembershipOutbox(context, peers);
         peers.start();
+        new MemberAudit(context, peers, replicator).start();
         replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
     }
 

@@ -128,7 +128,14 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         Node node = new Node(
                 setup.identity(),
                 setup.trustRoot(),
-                new NodeSettings(federation.addresses(), federation.site(), federation.metered(), federation.seeds()),
+                new NodeSettings(
+                        federation.addresses(),
+                        federation.site(),
+                        federation.metered(),
+                        federation.seeds(),
+                        federation.dissemination().equals("direct")
+                                ? NodeSettings.Design.DIRECT
+                                : NodeSettings.Design.TREE),
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom());

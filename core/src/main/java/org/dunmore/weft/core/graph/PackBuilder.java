@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,16 @@ public final class PackBuilder {
         }
         int[] externalPositions = externalSet.toIntArray();
 
+        BitSet extended = new BitSet(events.size());
+        for (int index = 0; index < events.size(); index++) {
+            int previousIndex = events.get(index).getSequence() > 1
+                    ? entryIndexOf.applyAsInt(parentPositions.get(index)[0])
+                    : -1;
+            if (previousIndex >= 0) {
+                extended.set(previousIndex);
+            }
+        }
+
         List<Pack.Entry> entries = new ArrayList<>(events.size());
         Map<ServerKey, byte[]> certificates = new LinkedHashMap<>();
         for (int index = 0; index < events.size(); index++) {
@@ -131,7 +142,7 @@ public final class PackBuilder {
                     references,
                     event.getTimestamp(),
                     bodies.get(index),
-                    event.getSignature()));
+                    extended.get(index) ? null : event.getSignature()));
         }
         List<EventId> externalIds = Arrays.stream(externalPositions)
                 .mapToObj(position -> room.getEvent(position).getId())

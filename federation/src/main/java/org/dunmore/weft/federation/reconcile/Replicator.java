@@ -94,6 +94,14 @@ public final class Replicator {
         return lastAppendMillis;
     }
 
+    /** Returns when part of a large gap last arrived in any room. */
+    public long getLastBulkMillis() {
+        return replicas.values().stream()
+                .mapToLong(RoomReplica::getLastBulkMillis)
+                .max()
+                .orElse(Scheduler.DISTANT_PAST);
+    }
+
     public void publishAppended() {
         for (RoomReplica replica : List.copyOf(appendedReplicas)) {
             if (replica.publishAppended()) {

@@ -71,6 +71,7 @@ public final class RoomLink {
     private final Backoff restartBackoff = new Backoff(250, 16_000);
     private final Backoff proofBackoff = new Backoff(500, 60_000);
     private LinkMode ownMode = LinkMode.NONE;
+    private Set<Integer> ownPresence = Set.of();
 
     // The rest belongs to one connection.
     private @Nullable Connection connection;
@@ -141,12 +142,9 @@ public final class RoomLink {
         return receivedPresence;
     }
 
-    public void sendPresence(Set<Integer> memberHashes) {
-        if (connection != null && !memberHashes.equals(sentPresence)) {
-            sentPresence = memberHashes;
-            connection.send(new Presence(
-                    roomId, memberHashes.stream().limit(Presence.MAX_MEMBERS).toList()));
-        }
+    /** Sets the name hashes of the members that this server reaches other than through the peer. */
+    public void setPresenceToSend(Set<Integer> memberHashes) {
+        ownPresence = memberHashes;
     }
 
     /**
@@ -210,6 +208,11 @@ public final class RoomLink {
         if (sentMode != ownMode) {
             sentMode = ownMode;
             connection.send(new Link(roomId, ownMode));
+        }
+        if (isEager() && !ownPresence.equals(sentPresence) && replica.isMember(peer.getName())) {
+            sentPresence = ownPresence;
+            connection.send(new Presence(
+                    roomId, ownPresence.stream().limit(Presence.MAX_MEMBERS).toList()));
         }
         if (getMode() != LinkMode.NONE || inbound != null) {
             connection.markUsed();

@@ -122,6 +122,10 @@ public final class RoomReplica {
         return repair.getLastBulkMillis();
     }
 
+    public long getLastBulkMillisOfAnyRoom() {
+        return replicator.getLastBulkMillis();
+    }
+
     public int getPendingEventCount() {
         return inboundStreams.stream()
                 .mapToInt(InboundStream::getBacklogCount)

@@ -1,0 +1,94 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for members that this server can reach although its tree does not. That happens when a cut is not transitive,
+ * when a relay withholds, and when a member has lost its disk. A lazy link to one such member at a time repairs it.
+ */
+final class BridgeFinder {
+    private static final long POLL_MILLIS = 500;
+    private static final long PROBE_DELAY_MILLIS = 1000;
+    private static final long BRIDGE_MILLIS = 4000;
+
+    // After a heal the tree joins up by itself, in a few round trips. Bridges must not race it over the healed link.
+    private static final long NEAR_HOLD_OFF_MILLIS = 1500;
+    private static final long FAR_HOLD_OFF_MILLIS = 4000;
+
+    /** A member that is in the tree but failed a dial is probed again after this long, so that the tree can improve. */
+    private static final long STALE_FAILURE_MILLIS = 20_000;
+
+    private final Scheduler scheduler;
+    private final Dialer dialer;
+    private final RoomReplica replica;
+    private final PresenceMap presence;
+    private final int jitterMillis;
+    private @Nullable Peer bridge;
+    private long bridgeEndMillis;
+
+    BridgeFinder(Scheduler scheduler, Dialer dialer, RoomReplica replica, PresenceMap presence) {
+        this.scheduler = scheduler;
+        this.dialer = dialer;
+        this.replica = replica;
+        this.presence = presence;
+        jitterMillis = scheduler.drawRandom((int) NEAR_HOLD_OFF_MILLIS);
+    }
+
+    @Nullable
+    Peer getBridge() {
+        return bridge;
+    }
+
+    /** Probes absent members and chooses the bridge. Returns when to call again. */
+    long update(long now) {
+        List<Peer> reachable = new ArrayList<>();
+        presence.getAbsences().forEach((member, absence) -> {
+            if (now - absence.sinceMillis() < PROBE_DELAY_MILLIS || replica.isSuspended(member)) {
+                return;
+            }
+            if (!member.isConnected()
+                    && (member.isUnreachable() || member.getLastReachedMillis() < absence.sinceMillis())) {
+                dialer.demand(member, Dialer.Demand.PROBE);
+            } else if (now - Math.max(absence.sinceMillis(), member.getReachableSinceMillis())
+                    >= getHoldOffMillis(member)) {
+                reachable.add(member);
+            }
+        });
+        if (bridge == null
+                || !reachable.contains(bridge)
+                || (now >= bridgeEndMillis && !replica.getLink(bridge).isGrafted())) {
+            bridge = reachable.isEmpty() ? null : reachable.get(scheduler.drawRandom(reachable.size()));
+            bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isFar() ? 4 : 1);
+        }
+        if (bridge != null) {
+            dialer.demand(bridge, Dialer.Demand.CONNECT);
+        }
+        return presence.getAbsences().isEmpty() ? probeStaleFailures(now) : now + POLL_MILLIS;
+    }
+
+    private long probeStaleFailures(long now) {
+        long dueMillis = presence.getLastChangeMillis() + STALE_FAILURE_MILLIS;
+        if (now < dueMillis) {
+            return dueMillis;
+        }
+        List<Peer> failed = replica.getMembers().stream()
+                .filter(member -> member.isUnreachable()
+                        && !member.isMetered()
+                        && !member.getAddresses().isEmpty())
+                .toList();
+        failed.forEach(member -> dialer.demand(member, Dialer.Demand.PROBE));
+        return failed.isEmpty() ? Scheduler.NEVER : now + Dialer.LEASE_MILLIS;
+    }
+
+    private long getHoldOffMillis(Peer member) {
+        return member.isFar()
+                ? FAR_HOLD_OFF_MILLIS + 8L * member.getRoundTripMillis() + 2L * jitterMillis
+                : NEAR_HOLD_OFF_MILLIS + jitterMillis;
+    }
+}

@@ -1,0 +1,82 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/**
+ * Connects to one more server now and then, in rotation. Two connected members announce their tips to each other, so in
+ * time this finds a gap even if every neighbor lies. It also lets servers deliver invites to one behind NAT.
+ */
+public final class MemberAudit {
+    // A handshake is about 3,000 bytes: 0.2 kbit/s while idle.
+    private static final long ACTIVE_INTERVAL_MILLIS = 6000;
+    private static final long IDLE_INTERVAL_MILLIS = 120_000;
+    private static final long METERED_INTERVAL_MILLIS = 900_000;
+
+    /** A server counts as active for this long after it stored an event. */
+    private static final long ACTIVE_MILLIS = 60_000;
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final Replicator replicator;
+    private final Map<Peer, Long> auditedMillis = new HashMap<>();
+    private long lastAuditMillis;
+
+    public MemberAudit(NodeContext context, PeerManager peers, Replicator replicator) {
+        this.context = context;
+        this.peers = peers;
+        this.replicator = replicator;
+        lastAuditMillis = context.scheduler().getNow();
+    }
+
+    public void start() {
+        Scheduler scheduler = context.scheduler();
+        scheduler.schedule(
+                scheduler.getNow() + ACTIVE_INTERVAL_MILLIS / 2 + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
+                () -> {
+                    auditNextPeer(scheduler.getNow());
+                    start();
+                });
+    }
+
+    private void auditNextPeer(long now) {
+        boolean natted = context.settings().addresses().isEmpty();
+        long interval = natted || now - replicator.getLastAppendMillis() < ACTIVE_MILLIS ? 0 : IDLE_INTERVAL_MILLIS;
+        if (now - lastAuditMillis < (context.settings().metered() ? METERED_INTERVAL_MILLIS : interval)
+                || now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
+            return;
+        }
+        lastAuditMillis = now;
+        // Members of small rooms come first: there, a few liars can be all of a server's neighbors.
+        Set<Peer> members = replicator.getReplicas().stream()
+                .filter(RoomReplica::isJoined)
+                .map(RoomReplica::getMembers)
+                .sorted(Comparator.comparingInt(List::size))
+                .flatMap(List::stream)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        if (natted) {
+            members.addAll(peers.getDirectory().getPeers());
+        }
+        members.stream()
+                .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && !peer.isMetered())
+                .filter(peer -> now - peer.getReachableSinceMillis() > 2 * ACTIVE_INTERVAL_MILLIS)
+                .filter(peer -> !peer.getName().equals(context.getServerName()))
+                .min(Comparator.comparingLong(peer -> auditedMillis.getOrDefault(peer, Scheduler.DISTANT_PAST)))
+                .ifPresent(peer -> {
+                    auditedMillis.put(peer, now);
+                    peers.getDialer().demand(peer, Dialer.Demand.LAZY_CONNECT);
+                });
+    }
+}

@@ -1,0 +1,90 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Which members a room's tree reaches. Each eager link reports the members on its far side; reports are only hints. */
+final class PresenceMap {
+    private static final long SEND_INTERVAL_MILLIS = 100;
+
+    /** Since when a member has been out of the tree, by both clocks. */
+    record Absence(long sinceMillis, long sinceWallMillis) {}
+
+    private final Scheduler scheduler;
+    private final RoomReplica replica;
+    private final int ownHash;
+    private Map<RoomLink, Set<Integer>> reports = Map.of();
+    private List<Peer> members = List.of();
+    private Map<Peer, Absence> absences = Map.of();
+    private long lastChangeMillis = Scheduler.DISTANT_PAST;
+
+    PresenceMap(Scheduler scheduler, RoomReplica replica, Peer self) {
+        this.scheduler = scheduler;
+        this.replica = replica;
+        ownHash = getHash(self);
+    }
+
+    Map<Peer, Absence> getAbsences() {
+        return absences;
+    }
+
+    long getLastChangeMillis() {
+        return lastChangeMillis;
+    }
+
+    /** Passes on changed reports, and returns when to call again. */
+    long update(long now) {
+        Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>();
+        for (RoomLink link : replica.getLinks()) {
+            if (link.isEager() && replica.isMember(link.getPeer().getName())) {
+                currentReports.put(link, link.isSuspended() ? Set.of() : link.getPresence());
+            }
+        }
+        if (!currentReports.equals(reports) || !members.equals(replica.getMembers())) {
+            if (now < lastChangeMillis + SEND_INTERVAL_MILLIS) {
+                return lastChangeMillis + SEND_INTERVAL_MILLIS;
+            }
+            lastChangeMillis = now;
+            reports = currentReports;
+            members = replica.getMembers();
+            updateAbsences(now);
+            reports.keySet().forEach(link -> link.setPresenceToSend(collectPresence(link)));
+        }
+        return Scheduler.NEVER;
+    }
+
+    private void updateAbsences(long now) {
+        Set<Integer> present = collectPresence(null);
+        Map<Peer, Absence> currentAbsences = new LinkedHashMap<>();
+        for (Peer member : members) {
+            if (!present.contains(getHash(member))) {
+                currentAbsences.put(member, absences.getOrDefault(member, new Absence(now, scheduler.getWallMillis())));
+            }
+        }
+        absences = currentAbsences;
+    }
+
+    private Set<Integer> collectPresence(@Nullable RoomLink excludedLink) {
+        Set<Integer> reported = new HashSet<>();
+        reports.forEach((link, report) -> {
+            if (!link.equals(excludedLink)) {
+                reported.addAll(report);
+            }
+        });
+        Set<Integer> present = new HashSet<>(List.of(ownHash));
+        members.stream().map(PresenceMap::getHash).filter(reported::contains).forEach(present::add);
+        return present;
+    }
+
+    private static int getHash(Peer peer) {
+        return (int) (peer.getNameHash() >>> 32);
+    }
+}

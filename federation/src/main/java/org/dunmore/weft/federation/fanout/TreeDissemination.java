@@ -1,0 +1,251 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Dissemination;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One spanning tree for each room, for live events and gaps alike (docs/dissemination.md).
+ *
+ * <p>A server's parent is the nearest reachable member ranked above it. So only the top server of a site links to
+ * another site, and only the top server of a side reconnects after a split: one copy crosses, with no election. Lazy
+ * links to the next candidates reveal a parent that withholds, and replace one that fails.
+ */
+public final class TreeDissemination implements Dissemination {
+    private static final int NEIGHBOR_COUNT = 3;
+    private static final int MAX_PARALLEL_PROBES = 4;
+    private static final long SEARCH_POLL_MILLIS = 250;
+
+    /** How long a server without a parent waits for one candidate before it also tries the next. */
+    private static final long CANDIDATE_TIMEOUT_MILLIS = 700;
+
+    /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
+    private static final long SETTLE_MILLIS = 8000;
+
+    /** In a larger room, a hostile link across a split would cost so much that lazy links follow a heal at once. */
+    private static final int LARGE_ROOM_SIZE = 16;
+
+    private final NodeContext context;
+    private final Directory directory;
+    private final Dialer dialer;
+    private final RoomReplica replica;
+    private final Peer self;
+    private final PresenceMap presence;
+    private final BridgeFinder bridgeFinder;
+    private List<Peer> rankedMembers = List.of();
+    private int rankedDirectoryVersion = -1;
+    private List<Peer> candidates = List.of();
+    private @Nullable Peer parent;
+    private long parentSinceMillis;
+
+    /** The candidates being connected to while there is no parent, and when the last was added. */
+    private final List<Peer> connecting = new ArrayList<>();
+
+    private long connectingSinceMillis;
+    private boolean distancesPending;
+
+    public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
+        this.context = context;
+        this.replica = replica;
+        directory = peers.getDirectory();
+        dialer = peers.getDialer();
+        self = directory.getPeer(context.getServerName());
+        presence = new PresenceMap(context.scheduler(), replica, self);
+        bridgeFinder = new BridgeFinder(context.scheduler(), dialer, replica, presence);
+    }
+
+    @Override
+    public long update(long now) {
+        if (!replica.isJoined()) {
+            parent = null;
+            replica.getLinks().forEach(link -> link.setOwnMode(LinkMode.NONE));
+            return Scheduler.NEVER;
+        }
+        if (!rankedMembers.equals(replica.getMembers()) || rankedDirectoryVersion != directory.getVersion()) {
+            rankedMembers = replica.getMembers();
+            rankedDirectoryVersion = directory.getVersion();
+            candidates = MemberRanking.getParentCandidates(replica.getRoom().getId(), self, rankedMembers);
+        }
+        List<Peer> neighbors = selectNeighbors();
+        updateParent(neighbors, now);
+        long nextMillis = bridgeFinder.update(now);
+        setLinkModes(neighbors, now);
+        nextMillis = Math.min(nextMillis, presence.update(now));
+        if (!presence.getAbsences().isEmpty()) {
+            nextMillis = Math.min(nextMillis, now + 2 * SEARCH_POLL_MILLIS);
+        }
+        if (parent == null && !candidates.isEmpty()) {
+            return Math.min(nextMillis, now + SEARCH_POLL_MILLIS);
+        }
+        boolean settled = neighbors.stream().allMatch(Peer::isConnected)
+                && (neighbors.isEmpty() || neighbors.getFirst().equals(parent))
+                && neighbors.size() == Math.min(getNeighborCount(), candidates.size());
+        return settled ? nextMillis : Math.min(nextMillis, now + Dialer.LEASE_MILLIS / 2);
+    }
+
+    @Override
+    public void onOwnEventsDurable(int startPosition, int endPosition) {}
+
+    @Override
+    public long getAnnounceIntervalMillis(RoomLink link) {
+        boolean far = link.getPeer().isFar();
+        return switch (link.getMode()) {
+            case LAZY -> far ? 5000 : 1000;
+            case EAGER, NONE -> far ? 25_000 : 15_000;
+        };
+    }
+
+    @Override
+    public long getRepairDelayMillis(RoomLink link) {
+        // Lazy links are few, and go first. Any other connection between two members is the last resort.
+        long delay =
+                (link.getPeer().isFar() ? 3000 : 1200) + 6L * link.getPeer().getRoundTripMillis();
+        return link.getMode() == LinkMode.NONE ? 5 * delay / 2 : delay;
+    }
+
+    @Override
+    public long getMaxGraftMillis() {
+        return 30_000;
+    }
+
+    @Override
+    public Map<String, Long> getUnreachableMembers() {
+        Map<String, Long> unreachable = new TreeMap<>();
+        presence.getAbsences().forEach((member, absence) -> {
+            if (!member.isConnected()) {
+                unreachable.put(member.getName(), absence.sinceWallMillis());
+            }
+        });
+        return unreachable;
+    }
+
+    private int getNeighborCount() {
+        return context.settings().metered() ? 1 : NEIGHBOR_COUNT;
+    }
+
+    /** Returns the nearest usable candidates in order of preference, and probes those that could be better. */
+    private List<Peer> selectNeighbors() {
+        List<Peer> usable = new ArrayList<>();
+        List<Peer> failed = new ArrayList<>();
+        int nearCount = 0;
+        int probeCount = 0;
+        for (Peer candidate : candidates) {
+            if (nearCount == getNeighborCount() || probeCount == MAX_PARALLEL_PROBES) {
+                break;
+            }
+            if (candidate.isUnreachable()) {
+                failed.add(candidate);
+            } else if (candidate.getDistanceClass() < 0) {
+                dialer.demand(candidate, Dialer.Demand.PROBE);
+                probeCount++;
+            } else if (!replica.isSuspended(candidate)) {
+                usable.add(candidate);
+                nearCount += candidate.isFar() ? 0 : 1;
+            }
+        }
+        distancesPending = probeCount > 0;
+        if (usable.isEmpty()) {
+            failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.FAST_PROBE));
+        } else if (nearCount < getNeighborCount() && !context.settings().metered()) {
+            failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.PROBE));
+        }
+        usable.sort(Comparator.comparingInt(Peer::getDistanceClass));
+        return usable.subList(0, Math.min(usable.size(), getNeighborCount()));
+    }
+
+    private void updateParent(List<Peer> neighbors, long now) {
+        if (parent != null && (!parent.isConnected() || replica.isSuspended(parent) || !candidates.contains(parent))) {
+            parent = null;
+        }
+        if (parent == null) {
+            searchParent(neighbors, now);
+        } else if (!neighbors.isEmpty()
+                && !neighbors.getFirst().equals(parent)
+                && neighbors.getFirst().isConnected()) {
+            Peer preferred = neighbors.getFirst();
+            boolean quiet = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
+                    && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
+            if ((parent.isFar() && !preferred.isFar())
+                    || (quiet && !preferred.isFar())
+                    || (quiet && preferred.getDistanceClass() < parent.getDistanceClass())) {
+                setParent(preferred, now);
+            }
+        }
+    }
+
+    private void searchParent(List<Peer> neighbors, long now) {
+        connecting.removeIf(peer -> peer.isUnreachable() || replica.isSuspended(peer) || !candidates.contains(peer));
+        boolean overdue = !connecting.isEmpty()
+                && now - connectingSinceMillis
+                        > CANDIDATE_TIMEOUT_MILLIS + 4L * connecting.getLast().getRoundTripMillis();
+        boolean farAllowed = overdue
+                || connecting.size() > 1
+                || (!distancesPending && neighbors.stream().allMatch(Peer::isFar));
+        for (Peer peer : Stream.concat(neighbors.stream(), connecting.stream()).toList()) {
+            if (peer.isConnected() && (!peer.isFar() || farAllowed || connecting.contains(peer))) {
+                setParent(peer, now);
+                return;
+            }
+        }
+        for (Peer neighbor : neighbors) {
+            // A handshake with a near peer costs little, and after a cut any of them may be gone.
+            if (!connecting.contains(neighbor)
+                    && (!neighbor.isFar() || (farAllowed && (connecting.isEmpty() || overdue)))) {
+                connecting.add(neighbor);
+                connectingSinceMillis = now;
+                overdue = false;
+            }
+        }
+        connecting.forEach(peer -> dialer.demand(peer, Dialer.Demand.CONNECT));
+    }
+
+    private void setParent(Peer peer, long now) {
+        parent = peer;
+        parentSinceMillis = now;
+        connecting.clear();
+    }
+
+    private void setLinkModes(List<Peer> neighbors, long now) {
+        Peer bridge = bridgeFinder.getBridge();
+        for (Peer neighbor : neighbors) {
+            if (parent != null && mayConnectLazily(neighbor, now)) {
+                dialer.demand(neighbor, Dialer.Demand.LAZY_CONNECT);
+            }
+        }
+        for (RoomLink link : replica.getLinks()) {
+            Peer peer = link.getPeer();
+            if (peer.equals(parent)) {
+                link.setOwnMode(LinkMode.EAGER);
+            } else {
+                boolean lazy = peer.equals(bridge)
+                        || (neighbors.contains(peer) && !context.settings().metered());
+                link.setOwnMode(lazy ? LinkMode.LAZY : LinkMode.NONE);
+            }
+        }
+    }
+
+    private boolean mayConnectLazily(Peer neighbor, long now) {
+        if (!neighbor.isFar()) {
+            return true;
+        }
+        return !context.settings().metered()
+                && !neighbor.isMetered()
+                && (rankedMembers.size() >= LARGE_ROOM_SIZE
+                        || now - Math.max(neighbor.getReachableSinceMillis(), replica.getLastBulkMillisOfAnyRoom())
+                                > SETTLE_MILLIS);
+    }
+}
