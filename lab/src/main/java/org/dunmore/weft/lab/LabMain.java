@@ -19,12 +19,7 @@ public final class LabMain {
     private LabMain() {}
 
     public static void main(String[] arguments) {
-        CommandLine commandLine = new CommandLine(new LabMain());
-        commandLine
-                .getCommandSpec()
-                .usageMessage()
-                .footer("%nAlso: 'weft test', 'weft build', and the operator's commands ('weft --help').");
-        System.exit(commandLine
+        System.exit(new CommandLine(new LabMain())
                 .setExecutionExceptionHandler((exception, _, _) -> {
                     if (!(exception instanceof IOException || exception instanceof IllegalArgumentException)) {
                         throw exception;
