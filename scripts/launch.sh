@@ -19,7 +19,7 @@ options=(
 )
 
 case ${1-} in
-  demo | cluster | scenario)
+  demo | cluster | scenario | simulate)
     exec "$JAVA_HOME/bin/java" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
 esac

@@ -5,6 +5,7 @@ import java.nio.file.FileSystemException;
 import org.dunmore.weft.lab.cluster.ClusterCommand;
 import org.dunmore.weft.lab.demo.DemoCommand;
 import org.dunmore.weft.lab.scenario.ScenarioCommand;
+import org.dunmore.weft.lab.simulator.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
         name = "weft",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {DemoCommand.class, ScenarioCommand.class, ClusterCommand.class})
+        subcommands = {DemoCommand.class, ScenarioCommand.class, ClusterCommand.class, SimulateCommand.class})
 public final class LabMain {
     private LabMain() {}
 

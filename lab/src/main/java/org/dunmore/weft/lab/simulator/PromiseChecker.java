@@ -1,55 +1,96 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ViewDependencies;
 
-/** Checks the safety promises on honest servers. */
+/** Checks the safety promises on honest servers: at every append, at every start, and on demand. */
 final class PromiseChecker {
     private record Confirmation(RoomId roomId, EventId eventId) {}
 
+    /** What the first server to store an event derived from it. */
+    private static final class KnownEvent {
+        final ServerProcess firstHolder;
+        final long writeCount;
+        final boolean accepted;
+        final byte[] stateDigest;
+        boolean replicated;
+
+        KnownEvent(ServerProcess firstHolder, boolean accepted, byte[] stateDigest) {
+            this.firstHolder = firstHolder;
+            this.accepted = accepted;
+            this.stateDigest = stateDigest;
+            writeCount = firstHolder.disk.getWriteCount();
+        }
+    }
+
+    private record Story(SimulatedServer server, byte[] stateDigest, byte[] historyDigest) {}
+
+    private final Map<String, SimulatedServer> serversByName = new HashMap<>();
     private final Map<SimulatedServer, List<Confirmation>> confirmations = new HashMap<>();
-    private final Map<EventId, Boolean> verdicts = new HashMap<>();
-    private final Map<Room, Integer> checkedLengths = new HashMap<>();
+    private final Map<EventId, KnownEvent> knownEvents = new HashMap<>();
+    private final Map<List<EventId>, Story> storiesByTips = new HashMap<>();
 
-    /** P1: a server starts with every event that it has confirmed. */
-    void checkStart(ServerProcess process) {
+    /** Checks what {@code process} starts with, and from then on every event that it stores. */
+    void watchProcess(ServerProcess process) {
         SimulatedServer server = process.getServer();
+        serversByName.put(server.getName(), server);
+        if (!server.isHonest()) {
+            return;
+        }
         for (Confirmation confirmation : confirmations.getOrDefault(server, List.of())) {
-            if (!server.hasEvent(confirmation.roomId, confirmation.eventId)) {
-                throw new AssertionError("P1: " + server + " lost " + confirmation);
-            }
+            require(server.hasEvent(confirmation.roomId, confirmation.eventId), "P1: %s lost %s", server, confirmation);
         }
+        Map<RoomId, Integer> checkedLengths = new HashMap<>();
+        RoomRegistry rooms = process.getNode().getRooms();
+        for (Room room : rooms.getRooms()) {
+            checkedLengths.put(room.getId(), room.getLength());
+            checkTips(server, room);
+        }
+        rooms.addAppendListener(room -> {
+            Integer checkedLength = checkedLengths.put(room.getId(), room.getLength());
+            for (int position = checkedLength == null ? 0 : checkedLength; position < room.getLength(); position++) {
+                checkEvent(process, room, room.getEvent(position));
+            }
+        });
     }
 
-    /** P6: an event has one verdict. */
-    void checkProcess(ServerProcess process) {
-        for (Room room : process.getNode().getRooms().getRooms()) {
-            for (int position = checkedLengths.getOrDefault(room, 0); position < room.getLength(); position++) {
-                StoredEvent event = room.getEvent(position);
-                if (verdicts.computeIfAbsent(event.getId(), _ -> event.isAccepted()) != event.isAccepted()) {
-                    throw new AssertionError("P6: " + process.getServer() + " has another verdict on " + event.getId());
-                }
-            }
-            checkedLengths.put(room, room.getLength());
+    /** P6: servers with the same tips have the same state, and show the same events in the same order. */
+    void checkStory(ServerProcess process, Room room) {
+        SimulatedServer server = process.getServer();
+        if (!server.isHonest()) {
+            return;
         }
-    }
-
-    void checkEqualState(RoomId roomId, List<SimulatedServer> members) {
-        if (members.stream()
-                        .map(server ->
-                                Set.copyOf(server.getRoom(roomId).getServers().getJoinedServers()))
-                        .distinct()
-                        .count()
-                > 1) {
-            throw new AssertionError("P6: joined servers differ in " + roomId);
-        }
+        checkTips(server, room);
+        Story story = new Story(server, room.getCurrentState().computeDigest(), computeHistoryDigest(process, room));
+        Story first = storiesByTips.computeIfAbsent(room.getTipIds(), _ -> story);
+        require(
+                Arrays.equals(story.stateDigest, first.stateDigest),
+                "P6: %s and %s differ in state",
+                server,
+                first.server);
+        require(
+                Arrays.equals(story.historyDigest, first.historyDigest),
+                "P6: %s and %s differ in history",
+                server,
+                first.server);
     }
 
     void recordConfirmation(ServerProcess process, Room room, int position) {
@@ -58,7 +99,143 @@ final class PromiseChecker {
                 .add(new Confirmation(room.getId(), room.getEvent(position).getId()));
     }
 
+    /** Releases {@code server} from P1 for what it has confirmed so far. */
     void recordDiskLoss(SimulatedServer server) {
         confirmations.remove(server);
+    }
+
+    /** Returns whether a second honest server has ever stored the event. */
+    boolean isReplicated(EventId eventId) {
+        return requireNonNull(knownEvents.get(eventId)).replicated;
+    }
+
+    int getEventCount() {
+        return knownEvents.size();
+    }
+
+    private void checkEvent(ServerProcess process, Room room, StoredEvent event) {
+        SimulatedServer server = process.getServer();
+        EventId id = event.getId();
+        require(
+                IntStream.of(event.getParentPositions()).allMatch(position -> position < event.getPosition()),
+                "P2: %s stored %s before a parent",
+                server,
+                id);
+        require(
+                room.rebuildEvent(event).id().equals(id),
+                "P2: %s stored other content or parents under %s",
+                server,
+                id);
+        require(room.findPosition(id) == event.getPosition(), "P5: %s stored %s twice, or cannot find it", server, id);
+        byte[] stateDigest =
+                event.isState() ? room.getState(event.getFrontierBefore()).computeDigest() : new byte[0];
+        KnownEvent known = knownEvents.get(id);
+        if (known == null) {
+            knownEvents.put(id, new KnownEvent(process, event.isAccepted(), stateDigest));
+            checkFirstSight(server, room, event);
+            return;
+        }
+        SimulatedServer firstServer = known.firstHolder.getServer();
+        require(
+                known.accepted == event.isAccepted(),
+                "P6: %s and %s differ in the verdict on %s",
+                server,
+                firstServer,
+                id);
+        require(
+                Arrays.equals(known.stateDigest, stateDigest),
+                "P6: %s and %s differ in the state before %s",
+                server,
+                firstServer,
+                id);
+        if (!server.equals(firstServer) && !known.replicated) {
+            known.replicated = true;
+            require(
+                    !firstServer.equals(getOriginServer(room, event))
+                            || known.firstHolder.disk.getDurableWriteCount() >= known.writeCount,
+                    "P1: %s sent its event %s before it was durable",
+                    firstServer,
+                    id);
+        }
+    }
+
+    private void checkFirstSight(SimulatedServer server, Room room, StoredEvent event) {
+        SimulatedServer origin = getOriginServer(room, event);
+        require(
+                event.isMerge() || event.getBody().sender().endsWith(":" + origin.getName()),
+                "P5: %s stored %s, whose sender is not a user of %s",
+                server,
+                event.getId(),
+                origin);
+        if (origin.isHonest()) {
+            require(origin.equals(server), "P5: %s stored %s, which %s never wrote", server, event.getId(), origin);
+            require(event.isAccepted(), "P2: %s wrote the unauthorized event %s", server, event.getId());
+            require(
+                    event.isMerge() || room.getTipIds().size() == 1,
+                    "P2: %s wrote %s without citing every tip",
+                    server,
+                    event.getId());
+        }
+    }
+
+    /** The tips are the events that nothing cites, and each carries a signature that covers its chain. */
+    private static void checkTips(SimulatedServer server, Room room) {
+        BitSet cited = new BitSet();
+        for (int position = 0; position < room.getLength(); position++) {
+            IntStream.of(room.getEvent(position).getParentPositions()).forEach(cited::set);
+        }
+        List<EventId> tipIds = new ArrayList<>();
+        for (int position = cited.nextClearBit(0);
+                position < room.getLength();
+                position = cited.nextClearBit(position + 1)) {
+            StoredEvent tip = room.getEvent(position);
+            require(tip.getSignature() != null, "P2: %s holds the unsigned tip %s", server, tip.getId());
+            tipIds.add(tip.getId());
+        }
+        Collections.sort(tipIds);
+        require(
+                tipIds.equals(room.getTipIds()),
+                "P4: %s reports tips %s, expected %s",
+                server,
+                room.getTipIds(),
+                tipIds);
+    }
+
+    private static byte[] computeHistoryDigest(ServerProcess process, Room room) {
+        RoomView view = process.views.getView(room);
+        while (view.getOrder().getBacklog() > 0) {
+            view.getOrder().indexSlice();
+        }
+        ViewDependencies dependencies = view.createDependencies();
+        BitSet served = new BitSet();
+        ByteWriter history = new ByteWriter();
+        for (int position : view.getOrder()
+                .readPositions(HistoryOrder.NO_ANCHOR, false, 0, room.getLength(), room.getLength())
+                .toIntArray()) {
+            StoredEvent event = room.getEvent(position);
+            require(
+                    IntStream.of(event.getParentPositions()).allMatch(served::get),
+                    "P2: %s serves %s before a parent",
+                    process.getServer(),
+                    event.getId());
+            served.set(position);
+            if (view.showEvent(position, dependencies) != null) {
+                event.getId().write(history.writeBoolean(view.isShownInFull(position)));
+            }
+        }
+        require(served.cardinality() == room.getLength(), "P6: the history of %s omits events", process.getServer());
+        return Sha256.hash(history.toByteArray());
+    }
+
+    private SimulatedServer getOriginServer(Room room, StoredEvent event) {
+        return requireNonNull(
+                serversByName.get(room.getOrigin(event).getCertificate().name()));
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static void require(boolean condition, String format, Object... arguments) {
+        if (!condition) {
+            throw new AssertionError(String.format(format, arguments));
+        }
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
@@ -27,6 +28,7 @@ public final class ServerProcess implements TimeSource {
     private record SyncWaiter(long writeCount, Runnable action) {}
 
     final SimulatedDisk disk;
+    final ViewRegistry views;
 
     private final Simulation simulation;
     private final EventQueue queue;
@@ -43,6 +45,7 @@ public final class ServerProcess implements TimeSource {
     private Protocol protocol;
     private boolean stopped;
     private boolean paused;
+    private int pauseCount;
     private boolean inTask;
     private boolean syncing;
     private boolean pollRequested;
@@ -57,6 +60,7 @@ public final class ServerProcess implements TimeSource {
         startMillis = queue.getNowMillis();
         disk = new SimulatedDisk(store);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
+        views = new ViewRegistry(disk, node.getRooms());
         protocol = node;
     }
 
@@ -119,11 +123,26 @@ public final class ServerProcess implements TimeSource {
         return protocol;
     }
 
+    boolean isStopped() {
+        return stopped;
+    }
+
     boolean isPaused() {
         return paused;
     }
 
-    void setPaused(boolean value) {
+    int getPauseCount() {
+        return pauseCount;
+    }
+
+    /** Reports a full disk to the protocol, or its end. */
+    public void setStorageAvailable(boolean available) {
+        runTask(() -> protocol.setStorageAvailable(available));
+    }
+
+    /** Stops or resumes the process. Its clocks run on, and its kernel still accepts connections and bytes. */
+    public void setPaused(boolean value) {
+        pauseCount += value ? 1 : 0;
         paused = value;
         connections.forEach(SimulatedConnection::updateReading);
         runTask(() -> {});
@@ -195,7 +214,6 @@ public final class ServerProcess implements TimeSource {
         long writeCount = disk.getWriteCount();
         long delayMillis = protocol.poll();
         List<Effect> effects = protocol.drainEffects();
-        simulation.checker.checkProcess(this);
         if (!effects.isEmpty()) {
             Set<SimulatedConnection> unflushedConnections = new LinkedHashSet<>();
             effects.forEach(effect -> performEffect(effect, unflushedConnections));

@@ -64,11 +64,10 @@ public final class SimulatedNetwork {
         routes.forEach(row -> row.forEach(route -> route.blocked = false));
     }
 
-    /** Returns whether both servers run, packets pass in both directions, and one of them can dial the other. */
-    public boolean canConnect(SimulatedServer first, SimulatedServer second) {
-        return first.isRunning()
-                && second.isRunning()
-                && !(first.isBehindNat() && second.isBehindNat())
+    /** Returns whether {@code second} accepts connections and packets pass in both directions. */
+    boolean canDial(SimulatedServer first, SimulatedServer second) {
+        return second.isRunning()
+                && !second.isBehindNat()
                 && !getRoute(first, second).blocked
                 && !getRoute(second, first).blocked;
     }

@@ -146,7 +146,7 @@ public final class SimulatedServer {
                 seedServers.stream().map(SimulatedServer::getAddress).toList());
         powered = true;
         process = new ServerProcess(simulation, this, store, settings);
-        simulation.checker.checkStart(process);
+        simulation.checker.watchProcess(process);
         process.start(protocolWrapper == null ? process.getNode() : protocolWrapper.apply(process));
     }
 
@@ -162,16 +162,6 @@ public final class SimulatedServer {
     public void cutPower() {
         powered = false;
         kill();
-    }
-
-    /** Stops or resumes the process. Its clocks run on, and its kernel still accepts connections and bytes. */
-    public void setPaused(boolean paused) {
-        getProcess().setPaused(paused);
-    }
-
-    public void setStorageAvailable(boolean available) {
-        ServerProcess running = getProcess();
-        running.runTask(() -> running.getProtocol().setStorageAvailable(available));
     }
 
     /** Copies the disk as a crash at this moment would leave it. */

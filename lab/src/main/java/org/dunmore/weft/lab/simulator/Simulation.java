@@ -3,13 +3,16 @@ package org.dunmore.weft.lab.simulator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A federation of production nodes on a simulated network, clock and disk. The seed and the calls determine every
@@ -35,6 +38,8 @@ public final class Simulation {
     private final SimulatedNetwork network;
     private final List<SimulatedServer> servers = new ArrayList<>();
     private final List<FrameListener> frameListeners = new ArrayList<>();
+
+    private @Nullable Consumer<String> traceOutput;
 
     /** Creates servers that are not yet started, on one local network. */
     public Simulation(long seed, int serverCount) {
@@ -136,7 +141,7 @@ public final class Simulation {
                         + members.stream()
                                 .map(server -> describeRoom(server, roomId))
                                 .toList());
-        checker.checkEqualState(roomId, members);
+        members.forEach(server -> checker.checkStory(server.getProcess(), server.getRoom(roomId)));
         return elapsedMillis;
     }
 
@@ -147,6 +152,17 @@ public final class Simulation {
                                 .distinct()
                                 .count()
                         <= 1;
+    }
+
+    void setTraceOutput(Consumer<String> output) {
+        traceOutput = output;
+    }
+
+    void trace(Supplier<String> line) {
+        if (traceOutput != null) {
+            traceOutput.accept(String.format(
+                    Locale.ROOT, "%8d %s", getNowMillis(), line.get().replace(".weft.test", "")));
+        }
     }
 
     void notifyFrameSent(SimulatedServer source, SimulatedServer target, byte[] frame) {
@@ -161,6 +177,7 @@ public final class Simulation {
                 + (room == null
                         ? ": no events"
                         : ": " + room.getLength() + " events, "
-                                + room.getTipIds().size() + " tips");
+                                + room.getTipIds().size() + " tips, members "
+                                + room.getServers().getJoinedServers());
     }
 }

@@ -1,0 +1,57 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.List;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P4 for servers with different views of a room's members, some of which may be down or cut off. It is a rule for
+ * pairs, so it implies convergence along every path of honest members.
+ */
+final class ConvergenceRule {
+    private ConvergenceRule() {}
+
+    /** Returns what keeps the honest servers in contact from having converged, or null. */
+    static @Nullable String findViolation(Simulation simulation) {
+        List<SimulatedServer> servers = simulation.getServers().stream()
+                .filter(server -> server.isRunning() && server.isHonest())
+                .toList();
+        for (SimulatedServer server : servers) {
+            for (Room room : server.getNode().getRooms().getRooms()) {
+                for (SimulatedServer member : servers) {
+                    if (!member.equals(server)
+                            && room.getServers().isJoined(member.getName())
+                            && simulation.getNetwork().canDial(server, member)
+                            && !hasReachedMember(simulation, server, room, member)) {
+                        return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId())
+                                + "; " + Simulation.describeRoom(member, room.getId());
+                    }
+                }
+                for (SimulatedServer member : servers) {
+                    if (member.isBehindNat()
+                            && simulation.getNetwork().canDial(member, server)
+                            && server.isJoined(room.getId())
+                            && room.getServers().isJoined(member.getName())
+                            && member.findRoom(room.getId()) == null) {
+                        return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId())
+                                + "; behind NAT " + Simulation.describeRoom(member, room.getId());
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    /** A joined server holds the same events as {@code member}. Any other has handed its last event to some server. */
+    private static boolean hasReachedMember(
+            Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
+        if (server.isJoined(room.getId())) {
+            return simulation.hasConverged(room.getId(), List.of(server, member));
+        }
+        Origin origin = server.getNode().getRooms().findOwnOrigin(room);
+        return origin == null
+                || !member.isJoined(room.getId())
+                || simulation.checker.isReplicated(origin.getLatestBranch().getHeadId());
+    }
+}

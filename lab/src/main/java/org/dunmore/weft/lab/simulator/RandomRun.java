@@ -1,0 +1,107 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One seed: set-up, a random workload under random faults, and then convergence with some and with all servers. */
+final class RandomRun {
+    private static final long CHECK_INTERVAL_MILLIS = 500;
+
+    /** Convergence must last this long, so that the effects of frames in flight are checked too. */
+    private static final long STABLE_MILLIS = 4000;
+
+    /** What a run did. {@code convergenceMillis} is the longest that it took to converge. */
+    record Summary(long stepCount, int eventCount, long faultCount, long simulatedMillis, long convergenceMillis) {}
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+
+    private long convergenceMillis;
+
+    RandomRun(long seed) {
+        SplittableRandom seedRandom = new SplittableRandom(seed);
+        simulation = new Simulation(
+                seedRandom.nextLong(),
+                seedRandom.nextInt(20) == 0 ? seedRandom.nextInt(7, 15) : seedRandom.nextInt(2, 7));
+        random = seedRandom;
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    /** Runs the seed. Throws {@link AssertionError} for a broken promise, and whatever a node throws. */
+    Summary run() {
+        RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
+        RandomFaults faults = new RandomFaults(simulation);
+        simulation.startServers();
+        simulation.runFor(random.nextInt(4000));
+        workload.createRooms();
+        simulation.runFor(random.nextInt(6000));
+        faults.takeSnapshots();
+
+        int durationMillis = random.nextInt(5000, 50_000);
+        scheduleRandomly(random.nextInt(10, 100), durationMillis, workload::runAction);
+        scheduleRandomly(random.nextInt(1, 14), durationMillis, faults::injectFault);
+        scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomStory);
+        simulation.runFor(durationMillis);
+
+        faults.freezeFaults();
+        simulation.runFor(random.nextInt(30) == 0 ? random.nextInt(60_000, 400_000) : random.nextInt(5000));
+        if (faults.repairFaults(random.nextBoolean() ? 0.5 : 0) > 0) {
+            awaitConvergence(workload);
+            faults.repairFaults(0);
+        }
+        awaitConvergence(workload);
+        workload.sendFromAllMembers();
+        awaitConvergence(workload);
+        return new Summary(
+                simulation.queue.getStepCount(),
+                simulation.checker.getEventCount(),
+                faults.getFaultCount(),
+                simulation.getNowMillis(),
+                convergenceMillis);
+    }
+
+    private void scheduleRandomly(int count, int durationMillis, Runnable action) {
+        for (int index = 0; index < count; index++) {
+            simulation.schedule(random.nextInt(durationMillis), action);
+        }
+    }
+
+    /** The 60 seconds run from now, or from the confirmation of a request that was still in progress. */
+    private void awaitConvergence(RandomWorkload workload) {
+        simulation.trace(() -> "awaiting convergence");
+        long startMillis = simulation.getNowMillis();
+        long violationMillis = startMillis;
+        while (simulation.getNowMillis() - violationMillis < STABLE_MILLIS) {
+            simulation.runFor(CHECK_INTERVAL_MILLIS);
+            String request = workload.findPendingRequest();
+            String violation =
+                    request != null ? "P3: no response to " + request : ConvergenceRule.findViolation(simulation);
+            if (violation != null) {
+                violationMillis = simulation.getNowMillis();
+                long elapsedMillis = violationMillis - Math.max(startMillis, workload.getLastResponseMillis());
+                convergenceMillis = Math.max(convergenceMillis, elapsedMillis);
+                if (elapsedMillis >= Simulation.CONVERGENCE_MILLIS) {
+                    throw new AssertionError(violation);
+                }
+            }
+        }
+        simulation.getServers().forEach(this::checkStories);
+    }
+
+    private void checkRandomStory() {
+        checkStories(simulation.getServer(random.nextInt(simulation.getServers().size())));
+    }
+
+    private void checkStories(SimulatedServer server) {
+        if (server.isRunning()) {
+            ServerProcess process = server.getProcess();
+            process.runTask(() -> server.getNode()
+                    .getRooms()
+                    .getRooms()
+                    .forEach(room -> simulation.checker.checkStory(process, room)));
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The users of a random run. Each action is one client request, which its server may refuse. */
+final class RandomWorkload {
+    private enum Action {
+        MESSAGE(30),
+        BURST(3),
+        LARGE_MESSAGES(2),
+        REDACT(2),
+        TOPIC(2),
+        JOIN(12),
+        INVITE(5),
+        LEAVE(4),
+        KICK(3),
+        BAN(2),
+        SET_POWER(4),
+        SET_JOIN_RULE(1),
+        CREATE_ROOM(1);
+
+        final int weight;
+
+        Action(int weight) {
+            this.weight = weight;
+        }
+    }
+
+    /** P3: a server that has run this long confirms a send without waiting for any other. */
+    private static final long RECOVERY_MILLIS = 35_000;
+
+    private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
+    private static final int CHECKPOINT_EVENT_COUNT = 8192;
+    private static final int MAX_ROOM_COUNT = 4;
+
+    private record Request(ServerProcess process, CompletableFuture<?> response, String description) {}
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final List<Action> weightedActions = new ArrayList<>();
+    private final List<SimulatedUser> users = new ArrayList<>();
+    private final List<RoomId> roomIds = new ArrayList<>();
+    private final List<Request> requests = new ArrayList<>();
+
+    private long remainingBulkBytes;
+    private boolean crossesCheckpoint;
+    private long lastResponseMillis;
+
+    /** Bulk traffic is limited to five seconds of {@code minBitsPerSecond}, so that P4's 60-second bound applies. */
+    RandomWorkload(Simulation simulation, long minBitsPerSecond) {
+        this.simulation = simulation;
+        random = simulation.getRandom().split();
+        remainingBulkBytes = Math.min(minBitsPerSecond / 8, 1 << 20) * 5;
+        crossesCheckpoint = random.nextInt(200) == 0 && minBitsPerSecond >= 10_000_000;
+        for (Action action : Action.values()) {
+            if (action == Action.MESSAGE || action == Action.JOIN || random.nextInt(3) > 0) {
+                weightedActions.addAll(Collections.nCopies(action.weight, action));
+            }
+        }
+        for (SimulatedServer server : simulation.getServers()) {
+            IntStream.range(0, random.nextInt(1, 3)).forEach(index -> users.add(server.getUser("u" + index)));
+        }
+    }
+
+    /** Creates the first rooms, and joins most users to them. */
+    void createRooms() {
+        for (int count = random.nextInt(1, 3); count > 0; count--) {
+            SimulatedUser creator = choose(
+                    users.stream().filter(user -> user.server().isHonest()).toList());
+            RoomId roomId = simulation.await(creator.createRoom("public"));
+            roomIds.add(roomId);
+            simulation.trace(() -> creator + " created room " + roomIds.indexOf(roomId) + " " + roomId);
+            submitRequest(creator, roomId, "SET_POWER", () -> creator.setPowerLevels(roomId, drawPowerLevels(creator)));
+            for (SimulatedUser user : users) {
+                if (random.nextInt(4) > 0) {
+                    submitRequest(user, roomId, "JOIN", () -> user.join(roomId, creator.server()));
+                }
+            }
+        }
+    }
+
+    void runAction() {
+        SimulatedUser user = choose(users);
+        SimulatedUser target = choose(users);
+        RoomId roomId = choose(roomIds);
+        Action action = choose(weightedActions);
+        if (!user.server().isRunning()) {
+            return;
+        }
+        submitRequest(user, roomId, action + " " + target, () -> switch (action) {
+            case MESSAGE -> sendMessage(user, roomId);
+            case BURST ->
+                sendBulk(user, roomId, random.nextInt(8) == 0 ? random.nextInt(250, 400) : random.nextInt(2, 30), 100);
+            case LARGE_MESSAGES -> sendBulk(user, roomId, random.nextInt(1, 6), random.nextInt(4000, 60_000));
+            case REDACT -> redactEvent(user, roomId);
+            case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
+            case JOIN -> user.join(roomId, target.server());
+            case INVITE -> user.setMembership(roomId, target, "invite");
+            case LEAVE -> user.leave(roomId);
+            case KICK -> user.setMembership(roomId, target, "leave");
+            case BAN -> user.setMembership(roomId, target, "ban");
+            case SET_POWER -> changePower(user, roomId, target);
+            case SET_JOIN_RULE ->
+                sendState(user, roomId, EventTypes.JOIN_RULES, "{\"join_rule\":\"" + drawJoinRule() + "\"}");
+            case CREATE_ROOM ->
+                roomIds.size() < MAX_ROOM_COUNT
+                        ? user.createRoom(drawJoinRule()).thenApply(roomIds::add)
+                        : user.sendMessage(roomId);
+        });
+    }
+
+    /** Sends one message from each user who is joined on a running server, in each room. */
+    void sendFromAllMembers() {
+        for (RoomId roomId : roomIds) {
+            for (SimulatedUser user : users) {
+                if (user.server().isRunning() && isJoined(user, roomId)) {
+                    submitRequest(user, roomId, "MESSAGE", () -> user.sendMessage(roomId));
+                }
+            }
+        }
+    }
+
+    /** Returns the description of a request that a running server has not answered, or null. */
+    @Nullable
+    String findPendingRequest() {
+        requests.removeIf(request -> request.response.isDone() || request.process.isStopped());
+        return requests.isEmpty() ? null : requests.getFirst().description;
+    }
+
+    /** Returns when a server last confirmed a request. */
+    long getLastResponseMillis() {
+        return lastResponseMillis;
+    }
+
+    private void submitRequest(SimulatedUser user, RoomId roomId, String action, Supplier<CompletableFuture<?>> call) {
+        String description = user + " in room " + roomIds.indexOf(roomId) + ": " + action;
+        simulation.trace(() -> description);
+        requests.add(new Request(
+                user.server().getProcess(),
+                call.get().whenComplete((result, failure) -> {
+                    lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
+                    simulation.trace(() -> description + " -> " + (failure == null ? result : failure.getMessage()));
+                }),
+                description));
+    }
+
+    private CompletableFuture<?> sendMessage(SimulatedUser user, RoomId roomId) {
+        if (crossesCheckpoint && isJoined(user, roomId)) {
+            crossesCheckpoint = false;
+            return user.sendMessages(roomId, CHECKPOINT_EVENT_COUNT - random.nextInt(100), 10);
+        }
+        ServerProcess process = user.server().getProcess();
+        CompletableFuture<?> response = user.sendMessage(roomId);
+        if (user.server().isHonest() && isJoined(user, roomId) && process.getMonotonicMillis() > RECOVERY_MILLIS) {
+            int pauseCount = process.getPauseCount();
+            boolean paused = process.isPaused();
+            simulation.schedule(CONFIRMATION_TIMEOUT_MILLIS, () -> {
+                if (!response.isDone() && !paused && !process.isStopped() && process.getPauseCount() == pauseCount) {
+                    throw new AssertionError("P3: a message of " + user + " was not confirmed in "
+                            + CONFIRMATION_TIMEOUT_MILLIS + " ms");
+                }
+            });
+        }
+        return response;
+    }
+
+    private CompletableFuture<?> sendBulk(SimulatedUser user, RoomId roomId, int count, int textLength) {
+        long bytes = count * (textLength + 100L);
+        if (bytes > remainingBulkBytes) {
+            return user.sendMessage(roomId);
+        }
+        remainingBulkBytes -= bytes;
+        return user.sendMessages(roomId, count, textLength);
+    }
+
+    private CompletableFuture<?> redactEvent(SimulatedUser user, RoomId roomId) {
+        Room room = user.server().findRoom(roomId);
+        EventId targetId = room == null
+                ? EventId.ZERO
+                : room.getEvent(random.nextInt(room.getLength())).getId();
+        return user.sendEvents(
+                roomId, List.of(user.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + targetId + "\"}")));
+    }
+
+    private CompletableFuture<?> changePower(SimulatedUser user, RoomId roomId, SimulatedUser target) {
+        Room room = user.server().findRoom(roomId);
+        StateEvent current = room == null ? null : room.getCurrentState().get(EventTypes.POWER_LEVELS, "");
+        if (room == null || current == null) {
+            return user.sendMessage(roomId);
+        }
+        ObjectNode content = requireNonNull(
+                Json.parseObject(room.getEvent(current.position()).getBody().content()));
+        content.withObjectProperty("users").put(target.id(), 25 * random.nextInt(5));
+        return sendState(user, roomId, EventTypes.POWER_LEVELS, content.toString());
+    }
+
+    private static CompletableFuture<?> sendState(SimulatedUser user, RoomId roomId, String type, String content) {
+        return user.sendEvents(roomId, List.of(user.createBody(type, "", content)));
+    }
+
+    private Map<SimulatedUser, Integer> drawPowerLevels(SimulatedUser creator) {
+        Map<SimulatedUser, Integer> levels = new LinkedHashMap<>();
+        users.stream().filter(user -> !user.equals(creator)).forEach(user -> levels.put(user, 25 * random.nextInt(5)));
+        return levels;
+    }
+
+    private String drawJoinRule() {
+        return random.nextBoolean() ? "public" : "invite";
+    }
+
+    private static boolean isJoined(SimulatedUser user, RoomId roomId) {
+        Room room = user.server().findRoom(roomId);
+        return room != null && room.getCurrentState().getMembership(user.id()) == Membership.JOIN;
+    }
+
+    private <T> T choose(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}

@@ -1,0 +1,139 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ./weft simulate}: replays one seed with a trace, or runs a range of seeds. */
+@Command(
+        name = "simulate",
+        description = "Runs servers under random faults in simulated time, and checks the promises.")
+public final class SimulateCommand implements Callable<Integer> {
+    private static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.org.dunmore.weft.federation";
+    private static final Pattern SEED_RANGE = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
+
+    private static final class Selection {
+        @Option(names = "--seed", paramLabel = "N", description = "Replay one seed, and print its requests and faults.")
+        long seed;
+
+        @Option(
+                names = "--seeds",
+                paramLabel = "A-B",
+                description = "Run the seeds from A to B, and print the failures.")
+        @Nullable
+        String range;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Selection selection = new Selection();
+
+    @Option(names = "--threads", paramLabel = "T", description = "Threads for --seeds (default: one for each core).")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--frames", description = "With --seed, print every frame and the servers' debug log too.")
+    private boolean printsFrames;
+
+    private long passedCount;
+    private long failedCount;
+    private long stepCount;
+    private long eventCount;
+    private long faultCount;
+    private long simulatedMillis;
+    private long maxConvergenceMillis;
+
+    @Override
+    public Integer call() {
+        System.setProperty(LOG_LEVEL_PROPERTY, printsFrames ? "debug" : "error");
+        if (selection.range == null) {
+            replaySeed(selection.seed);
+        } else {
+            runSeeds(selection.range);
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "%,d seeds passed, %,d failed; %,d steps, %,d events, %,d faults, %,d simulated seconds; slowest convergence %,d ms%n",
+                passedCount,
+                failedCount,
+                stepCount,
+                eventCount,
+                faultCount,
+                simulatedMillis / 1000,
+                maxConvergenceMillis);
+        return failedCount == 0 ? 0 : 1;
+    }
+
+    private void replaySeed(long seed) {
+        RandomRun run = new RandomRun(seed);
+        Simulation simulation = run.getSimulation();
+        simulation.setTraceOutput(System.out::println);
+        if (printsFrames) {
+            simulation.addFrameListener((source, target, frame) ->
+                    simulation.trace(() -> source + " > " + target + " " + describeFrame(frame)));
+        }
+        runSeed(seed, run).ifPresent(failure -> failure.printStackTrace(System.out));
+    }
+
+    private void runSeeds(String range) {
+        Matcher matcher = SEED_RANGE.matcher(range);
+        if (!matcher.matches() || Long.parseLong(matcher.group(1)) > Long.parseLong(matcher.group(2))) {
+            throw new IllegalArgumentException("--seeds is '" + range + "', expected A-B with A at most B");
+        }
+        if (threadCount < 1) {
+            throw new IllegalArgumentException("--threads is " + threadCount + ", expected at least 1");
+        }
+        AtomicLong nextSeed = new AtomicLong(Long.parseLong(matcher.group(1)));
+        long lastSeed = Long.parseLong(matcher.group(2));
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            for (int index = 0; index < threadCount; index++) {
+                executor.execute(() -> {
+                    for (long seed = nextSeed.getAndIncrement(); seed <= lastSeed; seed = nextSeed.getAndIncrement()) {
+                        var _ = runSeed(seed, new RandomRun(seed));
+                    }
+                });
+            }
+        }
+    }
+
+    private Optional<Throwable> runSeed(long seed, RandomRun run) {
+        try {
+            recordSummary(run.run());
+            return Optional.empty();
+        } catch (RuntimeException | Error e) {
+            recordFailure(seed, e);
+            return Optional.of(e);
+        }
+    }
+
+    private synchronized void recordSummary(RandomRun.Summary summary) {
+        passedCount++;
+        stepCount += summary.stepCount();
+        eventCount += summary.eventCount();
+        faultCount += summary.faultCount();
+        simulatedMillis += summary.simulatedMillis();
+        maxConvergenceMillis = Math.max(maxConvergenceMillis, summary.convergenceMillis());
+    }
+
+    private synchronized void recordFailure(long seed, Throwable failure) {
+        failedCount++;
+        System.out.println("FAILED ./weft simulate --seed " + seed + ": " + failure);
+    }
+
+    private static String describeFrame(byte[] frame) {
+        try {
+            return MessageCodec.decode(frame).toString();
+        } catch (MalformedDataException e) {
+            return "malformed frame: " + e.getMessage();
+        }
+    }
+}
