@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Prints the release directory of the present sources, build/HASH, and builds it first if it is missing.
 # A release never changes, so a rebuild does not disturb running processes. build/current links to the newest.
+# With the arguments ARCHITECTURE (x86_64 or aarch64) and an absolute DIRECTORY, builds a release there instead.
 set -euo pipefail
+architecture=${1-$(uname -m)}
 cd "$(dirname "$(readlink -f "$0")")/.."
 
 list_sources() {
@@ -13,33 +15,36 @@ hash_sources() {
   list_sources | xargs -0 sha256sum | sha256sum | cut -c1-16
 }
 
-# Each JVM would otherwise extract its own 28 MB copy at start-up, and leave it behind after SIGKILL.
-extract_native_libraries() {
-  local release=$1 patterns pattern
-  case $(uname -m) in
-    aarch64) patterns='linux-aarch64\.so|linux/aarch64/.*\.so' ;;
-    *) patterns='linux64\.so|linux/amd64/.*\.so' ;;
+# Moves the native libraries out of a jar: each JVM would otherwise extract its own 28 MB copy at start-up, and leave
+# it behind after SIGKILL. Also removes jar signatures, which the JVM checks at every start and cannot cache.
+repack_jar() {
+  local jar=$1 native_directory=$2 contents=${1##*/}.contents platform
+  case $architecture in
+    aarch64) platform='linux-aarch64\.so|linux/aarch64/.*\.so' ;;
+    x86_64) platform='linux64\.so|linux/amd64/.*\.so' ;;
   esac
-  pattern="($patterns|libamazonCorretto.*\.so|libnetty.*\.so)$"
-  mkdir "$release/native" extracted
-  for jar in "$release"/server/{rocksdbjni,zstd-jni,AmazonCorretto,netty-transport-native-epoll}*.jar; do
-    "$JAVA_HOME/bin/jar" --list --file "$jar" | grep -E "$pattern" |
-      xargs "$JAVA_HOME/bin/jar" --extract --dir extracted --file "$jar"
-  done
-  find extracted -type f -exec mv -t "$release/native" {} +
+  "$JAVA_HOME/bin/jar" --extract --dir "$contents" --file "$jar"
+  find "$contents" -regextype posix-extended -regex ".*($platform|libamazonCorretto.*\.so|libnetty.*\.so)" \
+    -exec mv -t "$native_directory" {} +
+  find "$contents" -regextype posix-extended -regex '.*(\.(so|dll|dylib|jnilib|SF|RSA|DSA)|/module-info\.class)' -delete
+  sed -i '/^\r\?$/q' "$contents/META-INF/MANIFEST.MF"
+  "$JAVA_HOME/bin/jar" --create --no-manifest --file "$jar" -C "$contents" .
 }
 
 # Runs in a copy of the sources, so that edits and other Maven runs in the checkout cannot change the result.
 assemble_release() {
   local release=$1 jar
-  mvn -q -B -Dstyle.color=never -Dmaven.test.skip -DincludeScope=runtime package \
+  mvn -q -B -Dstyle.color=never "-Dnative.classifier=linux-${architecture/aarch64/aarch_64}" \
+    -Dmaven.test.skip -DincludeScope=runtime package \
     org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies
-  mkdir -p "$release"/{server,lab}
+  mkdir -p "$release"/{server,lab,native}
   cp server/target/*.jar server/target/dependency/*.jar "$release/server"
   for jar in lab/target/*.jar lab/target/dependency/*.jar; do
     [[ -e $release/server/${jar##*/} ]] || cp "$jar" "$release/lab"
   done
-  extract_native_libraries "$release"
+  for jar in "$release"/server/{rocksdbjni,zstd-jni,AmazonCorretto,netty-transport-native-epoll,bcprov}*.jar; do
+    repack_jar "$jar" "$release/native"
+  done
   cp packaging/jvm.options scripts/find-jdk.sh "$release"
   cp scripts/launch.sh "$release/weft"
 }
@@ -52,6 +57,18 @@ remove_unused_releases() {
     fi
   done
 }
+
+if [[ $architecture != x86_64 && $architecture != aarch64 ]]; then
+  echo "weft: unsupported architecture '$architecture', expected x86_64 or aarch64" >&2
+  exit 1
+fi
+if (($# == 2)); then
+  work_directory=$(mktemp -d)
+  trap 'rm -rf "$work_directory"' EXIT
+  list_sources | xargs -0 cp --parents -t "$work_directory"
+  (cd "$work_directory" && assemble_release "$2") >&2
+  exit
+fi
 
 hash=$(hash_sources)
 if [[ ! -d build/$hash ]]; then
@@ -73,6 +90,7 @@ if [[ ! -d build/$hash ]]; then
   list_sources | xargs -0 cp --parents -t "$work_directory"
   hash=$(cd "$work_directory" && hash_sources)
   (cd "$work_directory" && assemble_release "$work_directory/release") >&2
+  "$work_directory/release/weft" prepare >&2 || echo "weft: servers will start without the ahead-of-time cache" >&2
   mv -T "$work_directory/release" "build/$hash"
   ln -sfn "$hash" build/current
   remove_unused_releases

@@ -14,6 +14,7 @@ REQUIREMENTS=(
   mypy:mypy
   nft:nftables
   npm:npm
+  openssl:openssl
   pgrep:procps
   shellcheck:shellcheck
   /usr/lib/python3/dist-packages/nio:python3-matrix-nio

@@ -5,10 +5,13 @@
 set -euo pipefail
 WEFT_RELEASE=$(dirname "$(readlink -f "$0")")
 export WEFT_RELEASE
+[[ ! -d $WEFT_RELEASE/runtime ]] || JAVA_HOME=$WEFT_RELEASE/runtime
 # shellcheck source=scripts/find-jdk.sh
 source "$WEFT_RELEASE/find-jdk.sh"
 
-server_classpath="$WEFT_RELEASE/server/*"
+# The ahead-of-time cache is valid for one class path order, and the order of a wildcard is unspecified.
+server_classpath=$(LC_ALL=C; IFS=:; jars=("$WEFT_RELEASE"/server/*.jar); echo "${jars[*]}")
+cache_file=$WEFT_RELEASE/weft.aot
 lab_classpath="$server_classpath:$WEFT_RELEASE/lab/*"
 read -ra extra_options <<<"${WEFT_JVM_OPTIONS-}"
 options=(
@@ -22,7 +25,22 @@ case ${1-} in
   demo | cluster | scenario | simulate)
     exec "$JAVA_HOME/bin/java" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
+  prepare)
+    # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
+    training_directory=$(mktemp -d)
+    trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT
+    if ! timeout 300 "$JAVA_HOME/bin/java" "@$WEFT_RELEASE/jvm.options" "${options[@]}" "-XX:AOTCacheOutput=$cache_file.new" \
+      -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun "$training_directory" >"$training_directory/log" 2>&1; then
+      grep -v '\[aot' "$training_directory/log" | tail -n 30 >&2
+      exit 1
+    fi
+    mv "$cache_file.new" "$cache_file"
+    exit
+    ;;
 esac
+[[ ! -f $cache_file ]] || options=("-XX:AOTCache=$cache_file" "${options[@]}")
+# Each further malloc arena keeps its own freed memory resident.
+export MALLOC_ARENA_MAX=2
 if [[ -n ${WEFT_LAB_MAIN-} ]]; then
   options+=(-cp "$lab_classpath" "$WEFT_LAB_MAIN")
 else

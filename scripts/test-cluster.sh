@@ -2,6 +2,8 @@
 # Tests ./weft cluster as an outside script uses it, and that a launcher cleans up when a signal ends it.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
+# shellcheck source=scripts/test-functions.sh
+source scripts/test-functions.sh
 directory=$(mktemp -d -t weft-cluster-XXXXXX)
 trap './weft cluster down --dir "$directory/up" 2>/dev/null || true; rm -rf "$directory"' EXIT
 
@@ -17,11 +19,6 @@ check_serving() {
   curl -fs --noproxy '*' --max-time "${2-30}" "$(read_field "$1" client_url)/_matrix/client/versions" >/dev/null
 }
 
-fail_test() {
-  echo "FAILED: $1" >&2
-  exit 1
-}
-
 expect_status() {
   run_cluster status | tee "$directory/status"
   grep -qE "$1" "$directory/status" || fail_test "status does not match '$1'"
@@ -34,14 +31,6 @@ expect_refusal() {
 
 check_removed() {
   ! ip netns list | grep -q "$1" && ! pgrep -f "$directory/" >/dev/null
-}
-
-wait_until() {
-  local deadline=$((SECONDS + 60))
-  until "$@"; do
-    ((SECONDS < deadline)) || fail_test "not true after 60 s: $*"
-    sleep 0.1
-  done
 }
 
 run_cluster up --servers 3

@@ -19,13 +19,13 @@ list_stages() {
   for file in ./*/package.json; do
     basename "$(dirname "$file")"
   done
-  printf '%s\n' demo cluster multi-host format shell
+  printf '%s\n' operations demo full-disk cluster multi-host format shell
 }
 
 # Prints why this machine cannot run a stage, or nothing.
 find_skip_reason() {
   case $1 in
-    java | format | demo) ;;
+    java | format | demo | operations) ;;
     shell) command -v shellcheck >/dev/null || echo "shellcheck is not installed" ;;
     checker) command -v npm >/dev/null || echo "Node.js 20 and npm are not installed" ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
@@ -36,9 +36,9 @@ run_stage() {
   case $1 in
     java) mvn -B -Dstyle.color=never -Plint -Dmaven.test.redirectTestOutputToFile clean test ;;
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
-    shell) shellcheck --external-sources weft .ci/run scripts/*.sh ;;
+    shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
     demo) ./weft demo --exit ;;
-    cluster | multi-host) "scripts/test-$1.sh" ;;
+    cluster | multi-host | operations | full-disk) "scripts/test-$1.sh" ;;
     scenario-*)
       local file=scenarios/ci/${1#scenario-}.json
       [[ $1 != scenario-smoke ]] || file=scenarios/smoke.json

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.server.ListenAddresses;
@@ -44,6 +45,22 @@ final class LocalFederation implements AutoCloseable {
         return output.toString();
     }
 
+    /** A {@link ConfigException} from {@code condition}, as from a server that is not serving, counts as false. */
+    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        ConfigException lastFailure = null;
+        for (int attempt = 0; attempt < 1200; attempt++) {
+            try {
+                if (condition.getAsBoolean()) {
+                    return;
+                }
+            } catch (ConfigException e) {
+                lastFailure = e;
+            }
+            Thread.sleep(50);
+        }
+        throw new IllegalStateException("condition is still false after 60 s", lastFailure);
+    }
+
     Path getRootDirectory() {
         return directory.resolve("root");
     }
@@ -52,8 +69,8 @@ final class LocalFederation implements AutoCloseable {
         return directory.resolve(name).resolve(ConfigOption.DEFAULT_FILE_NAME);
     }
 
-    /** Creates and starts a server with open registration, whose seeds are the running servers. */
-    void addServer(String name) throws IOException {
+    /** Creates and starts a server with open registration, and waits for its connection to a running server. */
+    void addServer(String name) throws IOException, InterruptedException {
         List<Object> arguments = new ArrayList<>(List.of("init", name, "--dir", directory.resolve(name)));
         Stream.of("federation", "client", "admin")
                 .forEach(listener -> arguments.add("--" + listener + "-listen=" + ANY_LOOPBACK_PORT));
@@ -75,6 +92,12 @@ final class LocalFederation implements AutoCloseable {
         for (var address : List.of(bound.federation(), bound.client(), bound.admin())) {
             editConfig(name, ANY_LOOPBACK_PORT, HostAndPort.format(address));
         }
+        waitUntil(() -> runningServers.size() == 1
+                || createAdminClient(name)
+                        .get("/status")
+                        .path("peers")
+                        .valueStream()
+                        .anyMatch(peer -> peer.path("connected").asBoolean()));
     }
 
     /** Replaces the first occurrence of {@code oldText}. */

@@ -15,7 +15,7 @@ public final class TrainingRun {
     private TrainingRun() {}
 
     /** The one argument is an empty directory for the servers' files. */
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         try (LocalFederation federation = new LocalFederation(Path.of(arguments[0]))) {
             federation.addServer("first.invalid");
             federation.addServer("second.invalid");

@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Installs or upgrades this unpacked release as a systemd service. Needs root and no network. Keeps /var/lib/weft.
+set -euo pipefail
+release=$(dirname "$(readlink -f "$0")")
+
+if ((EUID != 0)) || [[ $release == /opt/weft ]]; then
+  echo "install.sh: run it as root, from a release unpacked outside /opt/weft" >&2
+  exit 1
+fi
+
+rm -rf /opt/weft.new
+cp -R "$release" /opt/weft.new
+# Fails here, before the installed release is touched, if this one cannot run on this machine.
+/opt/weft.new/weft prepare
+chmod -R a+rX /opt/weft.new
+getent passwd weft >/dev/null || useradd --system --home-dir /var/lib/weft --shell /usr/sbin/nologin weft
+install -d -o weft -g weft -m 0700 /var/lib/weft
+rm -rf /opt/weft
+mv /opt/weft.new /opt/weft
+ln -sf /opt/weft/weft /usr/local/bin/weft
+install -m 0644 /opt/weft/weft.service /etc/systemd/system/weft.service
+systemctl daemon-reload
+systemctl try-restart weft
+echo "Installed in /opt/weft. To set up a server, follow /opt/weft/docs/operations.md."

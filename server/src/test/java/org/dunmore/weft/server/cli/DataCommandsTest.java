@@ -1,0 +1,89 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.server.ProtocolDecorator;
+import org.dunmore.weft.server.Server;
+import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.StoredRows;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class DataCommandsTest extends FederationFixture {
+    @Test
+    void aRestoredServerFetchesWhatItsBackupLacks() throws Exception {
+        addSouth();
+        JsonNode atBackup = getSummary("north");
+        Path backup = directory.resolve("backups/monday");
+        assertThat(runOn("north", "backup", backup)).contains(atBackup.path("event_count") + " events in 1 rooms");
+        assertThatThrownBy(() -> runOn("north", "backup", backup)).hasMessageContaining("already exists");
+        TrainingRun.sendMessages(alice, roomId, 5);
+        awaitEqualRooms();
+        JsonNode latest = getSummary("north");
+        federation.stopServer("north");
+        federation.stopServer("south");
+
+        assertThatThrownBy(() -> runOn("south", "restore", backup)).hasMessageContaining("belongs to north");
+        assertThat(runOn("south", "verify")).contains(latest.path("event_count") + " events");
+        assertThat(runOn("north", "restore", backup)).contains("the previous data is in");
+        federation.startServer("north");
+        assertThat(getSummary("north")).isEqualTo(atBackup);
+        federation.startServer("south");
+        waitUntil(() -> getSummary("north").equals(latest));
+    }
+
+    @Test
+    void aDamagedBackupIsRefusedAndTheDataStays() throws Exception {
+        Path backup = directory.resolve("backup");
+        runOn("north", "backup", backup);
+        federation.stopServer("north");
+        Path table = DataDirectories.listEntries(backup).stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findAny()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[100] ^= 1;
+        Files.write(table, bytes);
+        assertThatThrownBy(() -> runOn("north", "restore", backup)).hasMessageContaining("checksum mismatch");
+        assertThat(runOn("north", "verify")).contains("in 1 rooms");
+    }
+
+    @Test
+    void verifyFindsAnEventWhoseContentChanged() {
+        federation.stopServer("north");
+        StoredRows.replaceText(directory.resolve("north/data"), "Message", "Massage");
+        assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContaining("does not match its hash");
+    }
+
+    @Test
+    void anInternalErrorDiscardsTheUnfinishedTaskAndTheServerRecovers() throws Exception {
+        JsonNode expected = getSummary("north");
+        federation.stopServer("north");
+        AtomicBoolean armed = new AtomicBoolean();
+        ProtocolDecorator decorator = (node, _) -> (Protocol) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Protocol.class}, (_, method, arguments) -> {
+                    if (armed.getAndSet(false)) {
+                        node.getRooms().mergeTips(node.getRooms().getRooms().getFirst());
+                        throw new IllegalStateException("planted");
+                    }
+                    return method.invoke(node, arguments);
+                });
+        try (var _ = Server.start(ServerConfig.load(federation.getConfigFile("north")), new SystemTime(), decorator)) {
+            armed.set(true);
+            waitUntil(() ->
+                    String.valueOf(catchThrowable(() -> getSummary("north"))).contains("recovering"));
+            waitUntil(() -> getSummary("north").equals(expected));
+            TrainingRun.sendMessages(alice, roomId, 1);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package org.dunmore.weft.server.cli;
+
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A federation with the running server {@code north}, whose user alice has a room with 20 messages. */
+abstract class FederationFixture {
+    static final String ROOM_NAME = "<script>alert('x')</script> & {}";
+
+    @TempDir
+    Path directory;
+
+    LocalFederation federation;
+    JsonClient alice;
+    String roomId;
+
+    @BeforeEach
+    void startFederation() throws Exception {
+        federation = new LocalFederation(directory);
+        federation.addServer("north");
+        alice = federation.registerUser("north", "alice");
+        roomId = TrainingRun.createRoom(alice, ROOM_NAME);
+        TrainingRun.sendMessages(alice, roomId, 20);
+    }
+
+    @AfterEach
+    void stopFederation() {
+        federation.close();
+    }
+
+    /** Runs a command with the configuration of {@code serverName}. */
+    String runOn(String serverName, Object... arguments) {
+        return LocalFederation.runCommand(
+                Stream.concat(Stream.of(arguments), Stream.of("--config", federation.getConfigFile(serverName)))
+                        .toArray());
+    }
+
+    JsonNode getSummary(String serverName) {
+        return federation.createAdminClient(serverName).get("/rooms/" + roomId);
+    }
+
+    /** Starts the server {@code south}, and returns its user bob, who has joined the room. */
+    JsonClient addSouth() throws Exception {
+        federation.addServer("south");
+        JsonClient bob = federation.registerUser("south", "bob");
+        TrainingRun.joinRoom(bob, roomId, "north");
+        awaitEqualRooms();
+        return bob;
+    }
+
+    void awaitEqualRooms() throws InterruptedException {
+        waitUntil(() -> getSummary("north").equals(getSummary("south")));
+    }
+}
