@@ -56,4 +56,16 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../web/src/main</directory>
+        <targetPath>web</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -44,10 +44,10 @@ class StatusTest {
 
         List<String> listedIds = new ArrayList<>();
         for (String query = ""; query != null; ) {
-            JsonNode page = amal.get(prefix + "/late" + query).assertOk();
+            JsonNode page = amal.get(prefix + "/late?limit=20" + query).assertOk();
             page.get("chunk")
                     .forEach(entry -> listedIds.add(entry.get("event_id").stringValue()));
-            query = page.has("end") ? "?from=" + page.get("end").stringValue() : null;
+            query = page.has("end") ? "&from=" + page.get("end").stringValue() : null;
         }
         assertThat(listedIds).isEqualTo(expectedIds);
         laterMember.get(prefix + "/late").assertBody("{'chunk':[]}");

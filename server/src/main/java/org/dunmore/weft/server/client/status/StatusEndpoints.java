@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Weft's additions to the client API: who is unreachable, who holds a message, and what arrived late. */
 public final class StatusEndpoints {
     private static final String PREFIX = "/_weft/client/v1/rooms/{roomId}";
-    private static final int LATE_PAGE_SIZE = 20;
+    private static final int MAX_LATE_PAGE_SIZE = 500;
     /** Each count of holders sends a request to every reachable member server. */
     private static final int HOLDERS_BURST_COUNT = 20;
 
@@ -87,7 +87,7 @@ public final class StatusEndpoints {
                 room,
                 findJoinPosition(room, session.userId()),
                 request.getQueryInteger("from", room.getLength(), room.getLength()),
-                LATE_PAGE_SIZE);
+                Math.max(1, request.getQueryInteger("limit", MAX_LATE_PAGE_SIZE, MAX_LATE_PAGE_SIZE)));
         ObjectNode response = JsonFields.createObject();
         ArrayNode chunk = response.putArray("chunk");
         page.messages()

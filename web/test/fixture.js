@@ -1,0 +1,102 @@
+import { execFileSync } from "node:child_process";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+export const PASSWORD = "correct horse";
+export const TIMEOUT_MILLIS = 90_000;
+
+const ROOT_DIRECTORY = join(import.meta.dirname, "../..");
+const SCREENSHOT_DIRECTORY = join(ROOT_DIRECTORY, "build/screenshots");
+
+/** Real server processes behind a firewall that the test controls. */
+export class Cluster {
+  constructor(serverCount) {
+    this.directory = mkdtempSync(join(tmpdir(), "weft-web-"));
+    this.runCommand("up", "--servers", String(serverCount));
+    this.servers = JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8")).servers;
+  }
+
+  runCommand(...commandArguments) {
+    execFileSync(join(ROOT_DIRECTORY, "weft"), ["cluster", ...commandArguments, "--dir", this.directory]);
+  }
+
+  removeCluster() {
+    this.runCommand("down");
+    rmSync(this.directory, { recursive: true });
+  }
+
+  async registerUser(serverIndex, username) {
+    const user = new ApiUser(this.servers[serverIndex].client_url);
+    const login = await user.callApi("POST", "/register", {
+      username,
+      password: PASSWORD,
+      auth: { type: "m.login.dummy" },
+    });
+    return Object.assign(user, { id: login.user_id, accessToken: login.access_token });
+  }
+}
+
+/** A user who acts through the client API, without a browser. */
+class ApiUser {
+  transactionCount = 0;
+
+  constructor(serverUrl) {
+    this.serverUrl = serverUrl;
+  }
+
+  async callApi(method, path, body) {
+    const response = await fetch(`${this.serverUrl}/_matrix/client/v3${path.replaceAll("#", "%23")}`, {
+      method,
+      headers: { authorization: `Bearer ${this.accessToken}` },
+      body: JSON.stringify(body),
+    });
+    const result = await response.json();
+    if (!response.ok) throw new Error(`${method} ${path}: ${response.status} ${JSON.stringify(result)}`);
+    return result;
+  }
+
+  sendContent(roomId, content) {
+    return this.callApi("PUT", `/rooms/${roomId}/send/m.room.message/${this.transactionCount++}`, content);
+  }
+
+  sendText(roomId, body) {
+    return this.sendContent(roomId, { msgtype: "m.text", body });
+  }
+
+  async readBodies(roomId) {
+    const { chunk } = await this.callApi("GET", `/rooms/${roomId}/messages?dir=b&limit=1000`);
+    return chunk
+      .map((event) => event.content.body)
+      .filter(Boolean)
+      .reverse();
+  }
+}
+
+/** Starts the Chromium on PATH, which can reach only loopback addresses. */
+export function launchBrowser() {
+  return chromium.launch({
+    executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--no-proxy-server",
+      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+    ],
+  });
+}
+
+export async function saveScreenshot(page, name) {
+  mkdirSync(SCREENSHOT_DIRECTORY, { recursive: true });
+  await page.screenshot({ path: join(SCREENSHOT_DIRECTORY, `${name}.png`) });
+}
+
+export async function waitUntil(description, condition) {
+  const deadline = Date.now() + TIMEOUT_MILLIS;
+  while (!(await condition())) {
+    if (Date.now() > deadline) throw new Error(`timeout while waiting until ${description}`);
+    await sleep(100);
+  }
+}
