@@ -1,0 +1,150 @@
+// The authorization rules of docs/permissions.md. Comments give the rule numbers.
+import { isObject } from "./content.js";
+import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, SEAL, THIRD_PARTY_INVITE } from "./event-types.js";
+import { getServerName, isServerName, isUserId } from "./identifiers.js";
+
+/** @typedef {import("./content.js").Content} Content */
+/** @typedef {(type: string, stateKey: string) => Content | undefined} StateLookup */
+/**
+ * @typedef {object} Candidate
+ * @property {string} sender
+ * @property {string} type
+ * @property {string | null} stateKey
+ * @property {Content} content Valid content; ignored for a message.
+ * @property {boolean} followsRootOnly Whether the original state before the event holds only the root.
+ */
+
+const LEVEL_PROPERTIES = ["users_default", "events_default", "state_default", "ban", "redact", "kick", "invite"];
+
+/** @param {Content | undefined} levels @param {string} name @returns {number | undefined} */
+function getEntry(levels, name) {
+  return levels !== undefined && Object.hasOwn(levels, name) ? levels[name] : undefined;
+}
+
+/** @param {unknown} value */
+function isLevelMap(value) {
+  return value === undefined || (isObject(value) && Object.values(value).every(Number.isSafeInteger));
+}
+
+/** @param {Content | undefined} before @param {Content | undefined} after @param {Iterable<string>} [names] */
+function listAlteredEntries(before, after, names = Object.keys({ ...before, ...after })) {
+  const altered = [];
+  for (const name of names) {
+    const oldValue = getEntry(before, name);
+    const newValue = getEntry(after, name);
+    if (oldValue !== newValue) altered.push({ name, oldValue: oldValue ?? -Infinity, newValue: newValue ?? -Infinity });
+  }
+  return altered;
+}
+
+/** Rules 1.2 to 1.4. @param {Content} content */
+export function authorizeRoot({ room_version: version = "12", additional_creators: creators = [] }) {
+  return version === "12" && Array.isArray(creators) && creators.every(isUserId);
+}
+
+/** The rules for the events after an accepted root. */
+export class AuthorizationRules {
+  /** @param {string} rootSender @param {Content} rootContent */
+  constructor(rootSender, rootContent) {
+    this.rootSender = rootSender;
+    this.isFederated = rootContent["m.federate"] !== false;
+    /** @type {Set<string>} */
+    this.creators = new Set([rootSender, ...(rootContent.additional_creators ?? [])]);
+  }
+
+  /** @param {Content | undefined} levels @param {string} userId @returns {number} */
+  getUserLevel(levels, userId) {
+    return this.creators.has(userId) ? Infinity : (getEntry(levels?.users, userId) ?? levels?.users_default ?? 0);
+  }
+
+  /** @param {Candidate} event @param {StateLookup} lookup */
+  authorizeEvent(event, lookup) {
+    const { sender, type, stateKey } = event;
+    if (type === CREATE) return false; // 1.1
+    if (!this.isFederated && getServerName(sender) !== getServerName(this.rootSender)) return false; // 4
+    if (type === MEMBER) return this.#authorizeMembership(event, lookup); // 5
+    if (lookup(MEMBER, sender)?.membership !== "join") return false; // 6
+    const levels = lookup(POWER_LEVELS, "");
+    const senderLevel = this.getUserLevel(levels, sender);
+    if (type === THIRD_PARTY_INVITE) return senderLevel >= (levels?.invite ?? 0); // 7
+    if (type === SEAL && stateKey !== null) return this.#authorizeSeal(stateKey, senderLevel, levels);
+    const defaultLevel = stateKey === null ? (levels?.events_default ?? 0) : (levels?.state_default ?? 50);
+    if (senderLevel < (getEntry(levels?.events, type) ?? defaultLevel)) return false; // 8
+    if (stateKey?.startsWith("@") && stateKey !== sender) return false; // 9
+    if (type === POWER_LEVELS && stateKey === "") return this.#authorizePowerLevels(event, senderLevel, levels); // 10
+    return true;
+  }
+
+  /** @param {Candidate} event @param {StateLookup} lookup */
+  #authorizeMembership({ sender, stateKey: target, content, followsRootOnly }, lookup) {
+    if (target === null || !isUserId(target) || content.join_authorised_via_users_server !== undefined) return false;
+    const senderMembership = lookup(MEMBER, sender)?.membership;
+    const targetMembership = lookup(MEMBER, target)?.membership;
+    const levels = lookup(POWER_LEVELS, "");
+    const senderLevel = this.getUserLevel(levels, sender);
+    const outranksTarget = senderMembership === "join" && senderLevel > this.getUserLevel(levels, target);
+    const hasBanLevel = senderLevel >= (levels?.ban ?? 50);
+    switch (content.membership) {
+      case "join": {
+        if (sender !== target) return false;
+        if (followsRootOnly && sender === this.rootSender) return true;
+        if (senderMembership === "ban") return false;
+        const { join_rule: joinRule } = lookup(JOIN_RULES, "") ?? {};
+        if (joinRule === "public") return true;
+        const admitsInvited =
+          typeof joinRule !== "string" || ["invite", "knock", "restricted", "knock_restricted"].includes(joinRule);
+        return admitsInvited && ["invite", "join"].includes(senderMembership);
+      }
+      case "invite":
+        if (content.third_party_invite !== undefined || senderMembership !== "join") return false;
+        return !["join", "ban"].includes(targetMembership) && senderLevel >= (levels?.invite ?? 0);
+      case "leave":
+        if (sender === target) return ["invite", "join", "knock"].includes(targetMembership);
+        return outranksTarget && senderLevel >= (levels?.kick ?? 50) && (targetMembership !== "ban" || hasBanLevel);
+      case "ban":
+        return outranksTarget && hasBanLevel;
+      case "knock":
+        if (!["knock", "knock_restricted"].includes(lookup(JOIN_RULES, "")?.join_rule)) return false;
+        return sender === target && !["ban", "invite", "join"].includes(senderMembership);
+      default:
+        return false;
+    }
+  }
+
+  /** @param {string} stateKey @param {number} senderLevel @param {Content | undefined} levels */
+  #authorizeSeal(stateKey, senderLevel, levels) {
+    if (senderLevel < (levels?.ban ?? 50)) return false;
+    const target = stateKey.slice(stateKey.indexOf(":") + 1);
+    if (stateKey.startsWith("user:")) return isUserId(target) && senderLevel > this.getUserLevel(levels, target);
+    if (!stateKey.startsWith("server:") || !isServerName(target)) return false;
+    return (
+      senderLevel > (levels?.users_default ?? 0) &&
+      [...this.creators, ...Object.keys(levels?.users ?? {})].every(
+        (userId) => getServerName(userId) !== target || senderLevel > this.getUserLevel(levels, userId),
+      )
+    );
+  }
+
+  /** @param {Candidate} event @param {number} senderLevel @param {Content | undefined} levels */
+  #authorizePowerLevels({ sender, content }, senderLevel, levels) {
+    if (LEVEL_PROPERTIES.some((name) => content[name] !== undefined && !Number.isSafeInteger(content[name]))) {
+      return false; // 10.1
+    }
+    if (![content.events, content.notifications, content.users].every(isLevelMap)) return false; // 10.2, 10.3
+    if (Object.keys(content.users ?? {}).some((userId) => !isUserId(userId) || this.creators.has(userId))) {
+      return false; // 10.3, 10.4
+    }
+    if (levels === undefined) return true; // 10.5
+    const alteredLevels = [
+      ...listAlteredEntries(levels, content, LEVEL_PROPERTIES),
+      ...listAlteredEntries(levels.events, content.events),
+      ...listAlteredEntries(levels.notifications, content.notifications),
+    ];
+    return (
+      alteredLevels.every(({ oldValue, newValue }) => oldValue <= senderLevel && newValue <= senderLevel) && // 10.6
+      listAlteredEntries(levels.users, content.users).every(
+        ({ name, oldValue, newValue }) => (name === sender || oldValue < senderLevel) && newValue <= senderLevel, // 10.7, 10.8
+      )
+    );
+  }
+}

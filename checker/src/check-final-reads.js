@@ -1,0 +1,106 @@
+// Checks the summaries, /state and /messages that servers gave after a converged run.
+import { join } from "node:path";
+import { isDeepStrictEqual } from "node:util";
+import { decodeEventList } from "./check-renderings.js";
+import { computeDigest, formatId } from "./identifiers.js";
+import { readJsonLines } from "./json-lines.js";
+import { isShowable } from "./room.js";
+
+/** @typedef {import("./check-run.js").Context} Context */
+/** @typedef {import("./replica.js").Replica} Replica */
+/** @typedef {import("./check-renderings.js").Rendering} Rendering */
+
+/**
+ * For each room, the replica that each server of a final group must equal. Empty unless the run converged.
+ * @param {import("./run.js").Run} run @param {Replica[][]} replicas @param {import("./report.js").Report} report
+ */
+export function findFinalReplicas(run, replicas, report) {
+  return run.finalGroups.map((groups, room) => {
+    /** @type {Map<number, Replica>} */
+    const byServer = new Map();
+    for (const group of groups) {
+      const [first, ...others] = replicas[room].filter((replica) => group.includes(replica.server));
+      if (!first) report.addViolation("record", { room }, `no server of group [${group}] has an export`);
+      if (!first || !run.isConverged) continue;
+      for (const server of group) byServer.set(server, first);
+      for (const other of others.filter((replica) => !isDeepStrictEqual(replica.held, first.held))) {
+        byServer.set(other.server, other);
+        const message = `the export (${other.eventCount} events) differs from server ${first.server}'s (${first.eventCount})`;
+        report.addViolation("divergence", { room, server: other.server }, message);
+      }
+    }
+    return byServer;
+  });
+}
+
+/** @param {Context} context @param {Replica} replica @param {any} line */
+function checkSummary({ report }, replica, { room, server, summary }) {
+  const expected = {
+    event_count: replica.eventCount,
+    tips: replica.tips
+      .map((tip) => tip.id)
+      .sort()
+      .map((id) => formatId(id)),
+    events_digest: computeDigest(replica.tips),
+    state_digest: computeDigest(replica.stateEvents),
+  };
+  const mismatch = Object.entries(expected).find(([field, value]) => !isDeepStrictEqual(summary?.[field], value));
+  if (!mismatch) return;
+  const [field, value] = mismatch;
+  report.addViolation(
+    field === "state_digest" ? "final_state" : server === replica.server ? "summary" : "divergence",
+    { room, server },
+    `${field} is ${summary?.[field]}, but the export of server ${replica.server} gives ${value}`.slice(0, 500),
+  );
+}
+
+/** @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} renderings */
+function checkState(context, replica, line, renderings) {
+  const missingIds = new Set(replica.stateEvents.map((event) => event.id));
+  /** @param {string} id @param {string} message */
+  const addViolation = (id, message) =>
+    context.report.addViolation(
+      "final_state",
+      { room: line.room, server: line.server, event_id: formatId(id) },
+      message,
+    );
+  for (const index of decodeEventList(context, renderings, line).filter((index) => index >= 0)) {
+    const { id, type, stateKey } = replica.room.events[index];
+    if (!missingIds.delete(id)) addViolation(id, `/state has this (${type}, ${stateKey}), unlike the resolved state`);
+  }
+  for (const id of missingIds) addViolation(id, "/state lacks this event of the resolved state");
+}
+
+/** @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} renderings */
+function checkHistory(context, replica, line, renderings) {
+  const actual = decodeEventList(context, renderings, line);
+  const expected = replica.getHistoryOrder().filter(isShowable);
+  let offset = 0;
+  while (offset < expected.length && actual[offset] === expected[offset].index) offset++;
+  if (offset === expected.length && offset === actual.length) return;
+  const [actualId, expectedId] = [replica.room.events[actual[offset]], expected[offset]].map((event) =>
+    event ? formatId(event.id) : "no event",
+  );
+  context.report.addViolation(
+    "history_order",
+    { room: line.room, server: line.server },
+    `/messages has ${actualId} at offset ${offset} of ${actual.length}, expected ${expectedId} of ${expected.length}`,
+  );
+}
+
+/**
+ * @param {Context} context @param {string} hostDirectory @param {Rendering[]} renderings
+ * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
+ */
+export async function checkFinalReads(context, hostDirectory, renderings, missingLines) {
+  const checks = { summaries: checkSummary, states: checkState, histories: checkHistory };
+  for (const [file, checkLine] of Object.entries(checks)) {
+    await readJsonLines(join(hostDirectory, `${file}.jsonl.gz`), (line) => {
+      missingLines.delete(`${file} ${line.room} ${line.server}`);
+      const replica = context.finalReplicas[line.room].get(line.server);
+      if (!replica) return;
+      checkLine(context, replica, line, renderings);
+      context.report.addCount(file);
+    });
+  }
+}

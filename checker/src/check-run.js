@@ -1,0 +1,59 @@
+import { checkExports } from "./check-exports.js";
+import { checkFinalReads, findFinalReplicas } from "./check-final-reads.js";
+import { checkRenderings } from "./check-renderings.js";
+import { checkSends } from "./check-sends.js";
+import { checkTimelines } from "./check-timelines.js";
+import { Report } from "./report.js";
+import { Run } from "./run.js";
+
+/**
+ * @typedef {object} Context
+ * @property {Run} run
+ * @property {Report} report
+ * @property {import("./room.js").Room[]} rooms
+ * @property {Map<string, import("./room.js").RoomEvent>} eventsById
+ * @property {Map<number, import("./replica.js").Replica>[]} finalReplicas By room, then server.
+ */
+
+/** "FILE ROOM SERVER" for each line without which a check would pass vacuously. @param {Context} context */
+function listRequiredLines({ finalReplicas }) {
+  /** @type {Set<string>} */
+  const lines = new Set();
+  finalReplicas.forEach((replicas, room) => {
+    for (const [server, replica] of replicas) {
+      const files = ["timelines", "summaries", ...(replica.server === server ? ["states", "histories"] : [])];
+      for (const file of files) lines.add(`${file} ${room} ${server}`);
+    }
+  });
+  return lines;
+}
+
+/** @param {string} directory @param {Report} report */
+async function runChecks(directory, report) {
+  const run = new Run(directory);
+  const exported = await checkExports(run, report);
+  if (exported === null) return;
+  const { rooms, replicas, eventsById } = exported;
+  const context = { run, report, rooms, eventsById, finalReplicas: findFinalReplicas(run, replicas, report) };
+  const confirmations = await checkSends(context);
+  const missingLines = listRequiredLines(context);
+  for (const hostDirectory of run.hostDirectories) {
+    const renderings = await checkRenderings(context, hostDirectory);
+    await checkTimelines(context, hostDirectory, renderings, confirmations, missingLines);
+    await checkFinalReads(context, hostDirectory, renderings, missingLines);
+  }
+  for (const [file, room, server] of [...missingLines].map((line) => line.split(" "))) {
+    report.addViolation("record", { room: Number(room), server: Number(server) }, `${file} has no entry`);
+  }
+}
+
+/** Checks the run record in `directory`. An unreadable record is a violation. @param {string} directory */
+export async function checkRun(directory) {
+  const report = new Report();
+  try {
+    await runChecks(directory, report);
+  } catch (error) {
+    report.addViolation("record", {}, `cannot read the run record: ${error instanceof Error ? error.stack : error}`);
+  }
+  return report;
+}

@@ -1,0 +1,172 @@
+// Compares what clients sent with what the exports hold.
+import { join } from "node:path";
+import { isDeepStrictEqual } from "node:util";
+import { hasContent } from "./client-content.js";
+import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
+import { formatId, parseEventId } from "./identifiers.js";
+import { readJsonLines } from "./json-lines.js";
+import { overlapsAny } from "./run.js";
+
+/** @typedef {import("./check-run.js").Context} Context */
+/** @typedef {import("./room.js").Room} Room */
+/** @typedef {import("./room.js").RoomEvent} RoomEvent */
+/**
+ * A line of sends.jsonl.gz.
+ * @typedef {object} Send
+ * @property {number} room
+ * @property {number} server
+ * @property {string} sender
+ * @property {string} type
+ * @property {string} [state_key]
+ * @property {import("./content.js").Content} content
+ * @property {number} sent_ms
+ * @property {number} completed_ms
+ * @property {"confirmed" | "refused" | "unconfirmed"} outcome
+ * @property {string} [event_id]
+ * @property {string} [error]
+ */
+/** @typedef {{event: RoomEvent, sentMs: number, completedMs: number}} Confirmation */
+
+/** @param {Send} send @param {RoomEvent} event */
+function matchesSend(send, event) {
+  if (send.room !== event.room.index || send.sender !== event.sender || send.type !== event.type) return false;
+  if ((send.state_key ?? null) !== event.stateKey) return false;
+  // The server adds profile fields to a member event.
+  if (send.type === MEMBER) {
+    const stored = JSON.parse(event.content ?? "{}");
+    return Object.keys(send.content).every((name) => isDeepStrictEqual(send.content[name], stored[name]));
+  }
+  return hasContent(event, send.content);
+}
+
+/** Whether some state of the room could have refused the message. @param {Room} room @param {Send} send */
+function isRefusalPossible(room, { sender, type }) {
+  const { table, rules } = room.stateGraph;
+  let hasJoined = false;
+  for (const event of table.events.slice(1)) {
+    const { stateKey, content } = event;
+    if (event.type === MEMBER && stateKey === sender) {
+      if (content.membership !== "join") return true;
+      hasJoined = true;
+    }
+    if (event.type === SEAL && sender.endsWith(stateKey.replace(/^user:|^server/, ""))) return true;
+    if (event.type !== POWER_LEVELS || !rules) continue;
+    if (rules.getUserLevel(content, sender) < (content.events?.[type] ?? content.events_default ?? 0)) return true;
+  }
+  return !hasJoined;
+}
+
+class SendChecker {
+  /** By room, then server. @type {Map<number, Confirmation[]>[]} */
+  confirmations;
+  /** By room index and sender. @type {Map<string, Send[]>} */
+  #unconfirmedSends = new Map();
+  /** By room, 1 for each event index that a send explains. */
+  #matched;
+  /** By room index, sender and type. @type {Map<string, boolean>} */
+  #possibleRefusals = new Map();
+
+  /** @param {Context} context */
+  constructor(context) {
+    this.context = context;
+    this.confirmations = context.rooms.map(() => new Map());
+    this.#matched = context.rooms.map((room) => new Uint8Array(room.events.length));
+  }
+
+  /** @param {import("./report.js").CheckName} check @param {Send} send @param {string} message */
+  #addViolation(check, { room, server, event_id, type, sender, sent_ms }, message) {
+    const description = `${type} sent by ${sender} at ${sent_ms} ms ${message}`;
+    this.context.report.addViolation(check, { room, server, event_id }, description);
+  }
+
+  /** @param {Send} send */
+  checkSend(send) {
+    const { run, report } = this.context;
+    const server = run.servers[send.server];
+    if (!server.isHonest) return;
+    report.addCount(`sends_${send.outcome}`);
+    if (send.outcome === "confirmed") {
+      this.#checkConfirmed(send);
+    } else if (send.outcome === "refused") {
+      this.#checkRefused(send);
+    } else {
+      const key = `${send.room} ${send.sender}`;
+      if (!this.#unconfirmedSends.get(key)?.push(send)) this.#unconfirmedSends.set(key, [send]);
+      if (!overlapsAny(server.outages, send.sent_ms, send.completed_ms)) {
+        this.#addViolation("send_failed", send, `failed while its server was running: ${send.error}`);
+      }
+    }
+  }
+
+  /** @param {Send} send */
+  #checkRefused(send) {
+    const { run, rooms } = this.context;
+    const room = rooms[send.room];
+    // After a disk loss, a server can lack the sender's join.
+    const hasLostDisk = run.servers[send.server].diskLosses.some((loss) => loss.endMs <= send.completed_ms);
+    if (send.state_key !== undefined || hasLostDisk || !run.isConverged) return;
+    const key = `${send.room} ${send.sender} ${send.type}`;
+    const isPossible = this.#possibleRefusals.get(key) ?? isRefusalPossible(room, send);
+    this.#possibleRefusals.set(key, isPossible);
+    if (!isPossible) this.#addViolation("send_refused", send, `was refused, but every state allows it: ${send.error}`);
+  }
+
+  /** @param {Send} send */
+  #checkConfirmed(send) {
+    const { run, report, eventsById, finalReplicas } = this.context;
+    const event = eventsById.get(parseEventId(send.event_id));
+    if (event && !(matchesSend(send, event) && event.isAccepted)) {
+      this.#addViolation("confirmation_mismatch", send, "was confirmed as a different or rejected event");
+      return;
+    }
+    const replica = finalReplicas[send.room].get(send.server);
+    if (!event || replica?.held[event.index] === 0) {
+      if (!replica) report.addCount("sends_unverified");
+      else if (overlapsAny(run.servers[send.server].diskLosses, send.sent_ms, send.completed_ms)) {
+        report.addCount("sends_lost_with_disk");
+      } else this.#addViolation("message_lost", send, `was confirmed, but server ${replica.server} does not hold it`);
+    }
+    if (!event) return;
+    if (this.#matched[send.room][event.index] === 1) {
+      this.#addViolation("confirmation_mismatch", send, "was confirmed with the event ID of another send");
+      return;
+    }
+    this.#matched[send.room][event.index] = 1;
+    const confirmation = { event, sentMs: send.sent_ms, completedMs: send.completed_ms };
+    const byServer = this.confirmations[send.room];
+    if (!byServer.get(send.server)?.push(confirmation)) byServer.set(send.server, [confirmation]);
+  }
+
+  /** Each event of an honest server has its own send, unless the server wrote it or it is set-up. @param {Room} room */
+  checkUnsentEvents(room) {
+    const { run, report } = this.context;
+    const matched = this.#matched[room.index];
+    // Set-up converged before the first send, so the first confirmed event depends on all of it.
+    const first = room.events.find(({ index, origin }) => {
+      return matched[index] === 1 && run.serversByName.get(origin.name)?.diskLosses.length === 0;
+    });
+    const setup = first && room.markCausalPast(first.index, new Uint8Array(room.events.length));
+    for (const event of room.events) {
+      if (matched[event.index] === 1) continue;
+      if (event.sender === "" || !run.serversByName.get(event.origin.name)?.isHonest) continue;
+      const candidates = this.#unconfirmedSends.get(`${room.index} ${event.sender}`) ?? [];
+      const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
+      if (matchIndex >= 0) {
+        candidates.splice(matchIndex, 1);
+      } else if (event.stateKey === null || (setup?.[event.index] === 0 && event.type !== SEAL)) {
+        const message = `${event.type} by ${event.sender} has no send of its own: ${event.content?.slice(0, 200)}`;
+        report.addViolation("unsent_event", { room: room.index, event_id: formatId(event.id) }, message);
+      }
+    }
+  }
+}
+
+/** Returns the confirmed sends by room, then server. @param {Context} context */
+export async function checkSends(context) {
+  const checker = new SendChecker(context);
+  for (const directory of context.run.hostDirectories) {
+    await readJsonLines(join(directory, "sends.jsonl.gz"), (send) => checker.checkSend(send));
+  }
+  for (const room of context.rooms) checker.checkUnsentEvents(room);
+  return checker.confirmations;
+}

@@ -1,0 +1,99 @@
+// The canonical event encoding of docs/protocol.md.
+import { isUtf8 } from "node:buffer";
+import { ZERO_ID } from "./identifiers.js";
+import { ExportError } from "./report.js";
+
+const MAX_PARENTS = 64;
+const MAX_STRING_BYTES = 255;
+const MAX_SEQUENCE = 2 ** 31 - 1;
+
+/** @param {string} message */
+function createError(message) {
+  return new ExportError("event_encoding", message);
+}
+
+class FieldReader {
+  offset = 0;
+
+  /** @param {Buffer} bytes */
+  constructor(bytes) {
+    this.bytes = bytes;
+    this.text = bytes.toString("latin1");
+  }
+
+  /** Returns the offset of the next `length` bytes. @param {number} length */
+  consumeBytes(length) {
+    if (this.offset + length > this.bytes.length) throw createError(`encoding is truncated at ${this.offset}`);
+    this.offset += length;
+    return this.offset - length;
+  }
+
+  readByte() {
+    return this.bytes[this.consumeBytes(1)];
+  }
+
+  /** @param {string} field @param {number} maximum */
+  readVarint(field, maximum) {
+    let value = 0;
+    for (let factor = 1; factor <= maximum; factor *= 128) {
+      const byte = this.readByte();
+      value += (byte & 127) * factor;
+      if (byte === 0 && factor > 1) throw createError(`${field} is not a shortest-form varint`);
+      if (value > maximum) break;
+      if (byte < 128) return value;
+    }
+    throw createError(`${field} exceeds ${maximum}`);
+  }
+
+  readId() {
+    return this.text.slice(this.consumeBytes(32), this.offset);
+  }
+
+  /** @param {string} field */
+  readString(field) {
+    const start = this.consumeBytes(this.readVarint(`length of ${field}`, MAX_STRING_BYTES));
+    const value = this.bytes.toString("utf8", start, this.offset);
+    if (value.includes("\ufffd") && !isUtf8(this.bytes.subarray(start, this.offset))) {
+      throw createError(`${field} is not UTF-8`);
+    }
+    return value;
+  }
+
+  readTimestamp() {
+    const start = this.consumeBytes(8);
+    const timestamp = this.bytes.readUInt32BE(start) * 2 ** 32 + this.bytes.readUInt32BE(start + 4);
+    if (!Number.isSafeInteger(timestamp)) throw createError("timestamp exceeds 2^53 - 1");
+    return timestamp;
+  }
+}
+
+/** @typedef {ReturnType<typeof decodeEvent>} DecodedEvent */
+
+/** Throws unless `bytes` is exactly one canonical encoding. @param {Buffer} bytes */
+export function decodeEvent(bytes) {
+  const reader = new FieldReader(bytes);
+  if (reader.readByte() !== 1) throw createError(`version is ${bytes[0]}, expected 1`);
+  const roomId = reader.readId();
+  const originKey = reader.readId();
+  const sequence = reader.readVarint("sequence", MAX_SEQUENCE);
+  const previous = reader.readId();
+  if (sequence === 0) throw createError("sequence is 0");
+  if ((sequence === 1) !== (previous === ZERO_ID)) throw createError("previous must be zero exactly at sequence 1");
+  const parents = [];
+  for (let remaining = reader.readVarint("parent count", MAX_PARENTS); remaining > 0; remaining--) {
+    /** @type {string} */
+    const parent = reader.readId();
+    if (parent <= (parents.at(-1) ?? ZERO_ID)) throw createError("parents are zero or not strictly ascending");
+    if (parent === previous) throw createError("parents repeat previous");
+    parents.push(parent);
+  }
+  const sender = reader.readString("sender");
+  const type = reader.readString("type");
+  const stateKeyFlag = reader.readByte();
+  if (stateKeyFlag > 1) throw createError(`state key flag is ${stateKeyFlag}`);
+  const stateKey = stateKeyFlag === 1 ? reader.readString("state key") : null;
+  const timestamp = reader.readTimestamp();
+  const contentHash = reader.readId();
+  if (reader.offset < bytes.length) throw createError(`${bytes.length - reader.offset} trailing bytes`);
+  return { roomId, originKey, sequence, previous, parents, sender, type, stateKey, timestamp, contentHash };
+}

@@ -1,0 +1,175 @@
+// The union of a room's exports: a verified event graph with the checker's own verdicts.
+import { isUtf8 } from "node:buffer";
+import { CREATE, MEMBER } from "./event-types.js";
+import { formatId, getServerName, isUserId, ZERO_ID } from "./identifiers.js";
+import { ExportError } from "./report.js";
+import { hasEmptyKey } from "./state.js";
+import { StateGraph } from "./state-graph.js";
+
+/** @typedef {import("./certificates.js").Origin} Origin */
+/** @typedef {import("./state-graph.js").Frontier} Frontier */
+/**
+ * @typedef {object} RoomEvent
+ * @property {Room} room
+ * @property {number} index In the room's topological order.
+ * @property {string} id
+ * @property {Origin} origin
+ * @property {number} sequence
+ * @property {RoomEvent | undefined} previous
+ * @property {string} sender Empty in a merge event.
+ * @property {string} type
+ * @property {string | null} stateKey
+ * @property {number} timestamp
+ * @property {string | null} content Null if the bytes are not UTF-8.
+ * @property {boolean} isAccepted
+ * @property {Frontier} frontierAfter
+ * @property {string | null} signature The last signature submitted for verification, in base64.
+ */
+
+/** @param {unknown} condition @param {string} message @returns {asserts condition} */
+function requireWellFormed(condition, message) {
+  if (!condition) throw new ExportError("event_structure", message);
+}
+
+/** Whether a client may ever see the event. @param {RoomEvent} event */
+export function isShowable(event) {
+  return event.isAccepted && event.sender !== "";
+}
+
+export class Room {
+  /** @type {RoomEvent[]} */
+  events = [];
+  stateGraph = new StateGraph();
+  /** Event i cites the indexes from citations[citationStarts[i]] to before citations[citationStarts[i + 1]]. */
+  citationStarts = [0];
+  citations = new Int32Array(64);
+  /** @type {Map<string, string>} */
+  #internedStrings = new Map();
+
+  /**
+   * @param {number} index
+   * @param {string} roomId In text form.
+   * @param {Map<string, RoomEvent>} eventsById Shared by all rooms of the run.
+   */
+  constructor(index, roomId, eventsById) {
+    this.eventsById = eventsById;
+    this.index = index;
+    this.roomId = roomId;
+  }
+
+  /** @param {number} eventIndex */
+  getCitations(eventIndex) {
+    return this.citations.subarray(this.citationStarts[eventIndex], this.citationStarts[eventIndex + 1]);
+  }
+
+  /**
+   * Sets `marks` to 1 for the event and its causal past. The traversal does not continue past a marked event.
+   * @param {number} eventIndex @param {Uint8Array} marks
+   */
+  markCausalPast(eventIndex, marks) {
+    const { citations, citationStarts } = this;
+    const stack = [eventIndex];
+    marks[eventIndex] = 1;
+    for (let index = stack.pop(); index !== undefined; index = stack.pop()) {
+      for (let offset = citationStarts[index]; offset < citationStarts[index + 1]; offset++) {
+        if (marks[citations[offset]] === 0) {
+          marks[citations[offset]] = 1;
+          stack.push(citations[offset]);
+        }
+      }
+    }
+    return marks;
+  }
+
+  /**
+   * Adds a new event, or throws if it is not well-formed.
+   * @param {string} id @param {import("./event-encoding.js").DecodedEvent} decoded @param {Origin} origin @param {Buffer} content
+   */
+  addEvent(id, decoded, origin, content) {
+    const { sequence, stateKey, timestamp } = decoded;
+    const cited = (sequence > 1 ? [decoded.previous, ...decoded.parents] : decoded.parents).map((citedId) => {
+      const event = this.eventsById.get(citedId);
+      if (event?.room === this) return event;
+      throw new ExportError("event_structure", `cites ${formatId(citedId)}, which is not an earlier event of the room`);
+    });
+    if (cited.length === 0) {
+      requireWellFormed(decoded.roomId === ZERO_ID && hasEmptyKey(decoded, CREATE), "a root must be a create event");
+      requireWellFormed(formatId(id, "!") === this.roomId, "the create event does not match the room ID");
+    } else {
+      requireWellFormed(decoded.roomId === this.events[0].id, "the room field names another room");
+    }
+    const previous = sequence > 1 ? cited[0] : undefined;
+    requireWellFormed(
+      !previous || (previous.origin === origin && previous.sequence === sequence - 1),
+      "previous has another origin, or a sequence other than sequence - 1",
+    );
+    const frontier = this.stateGraph.mergeFrontiers(cited.map((event) => event.frontierAfter));
+    /** @type {RoomEvent} */
+    const event = {
+      room: this,
+      index: this.events.length,
+      id,
+      origin,
+      sequence,
+      previous,
+      sender: this.#internString(decoded.sender),
+      type: this.#internString(decoded.type),
+      stateKey,
+      timestamp,
+      content: isUtf8(content) ? content.toString() : null,
+      isAccepted: true,
+      frontierAfter: frontier,
+      signature: null,
+    };
+    if (event.sender === "") this.#checkMergeEvent(event);
+    else this.#authorizeEvent(event);
+    this.#appendEvent(event, cited);
+    return event;
+  }
+
+  /** @param {RoomEvent} event */
+  #checkMergeEvent({ type, stateKey, content, sequence, origin, frontierAfter }) {
+    requireWellFormed(type === "" && stateKey === null && content === "", "merge event has a type, key or content");
+    if (sequence > 1) return;
+    const hasJoinedUser = this.stateGraph.table
+      .listEvents(this.stateGraph.getState(frontierAfter))
+      .some(
+        (event) =>
+          event.type === MEMBER && event.content.membership === "join" && getServerName(event.stateKey) === origin.name,
+      );
+    requireWellFormed(hasJoinedUser, "a merge event starts the chain of a server without a joined user");
+  }
+
+  /** @param {RoomEvent} event */
+  #authorizeEvent(event) {
+    requireWellFormed(event.type !== "", "type is empty");
+    if (!isUserId(event.sender) || getServerName(event.sender) !== event.origin.name) {
+      throw new ExportError("event_structure", `sender ${event.sender} is not a user of ${event.origin.name}`);
+    }
+    const frontierAfter = this.stateGraph.applyEvent(event, event.frontierAfter);
+    event.isAccepted = frontierAfter !== null;
+    event.frontierAfter = frontierAfter ?? event.frontierAfter;
+    requireWellFormed(event.isAccepted || event.sequence > 1, "an unauthorized event starts a chain");
+  }
+
+  /** @param {RoomEvent} event @param {RoomEvent[]} cited */
+  #appendEvent(event, cited) {
+    let end = this.citationStarts[event.index];
+    if (end + cited.length > this.citations.length) {
+      const enlarged = new Int32Array(2 * (end + cited.length));
+      enlarged.set(this.citations);
+      this.citations = enlarged;
+    }
+    for (const citedEvent of cited) this.citations[end++] = citedEvent.index;
+    this.citationStarts.push(end);
+    this.events.push(event);
+    this.eventsById.set(event.id, event);
+  }
+
+  /** @param {string} value */
+  #internString(value) {
+    const interned = this.#internedStrings.get(value);
+    if (interned === undefined) this.#internedStrings.set(value, value);
+    return interned ?? value;
+  }
+}

@@ -1,0 +1,73 @@
+// run.json of docs/run-record.md, and the fault schedule that its steps imply.
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+
+/** @typedef {{startMs: number, endMs: number}} Interval */
+/**
+ * @typedef {object} Server
+ * @property {string} name
+ * @property {number} host
+ * @property {boolean} isHonest
+ * @property {Interval[]} outages From a kill or pause to the end of the next start or resume.
+ * @property {Interval[]} diskLosses From the snapshot, or -Infinity for a wipe, to the loss of the writes since.
+ */
+
+/** @param {string | number} ranges For example "0-4,6". */
+function parseIndexRanges(ranges) {
+  return String(ranges)
+    .split(",")
+    .flatMap((range) => {
+      const [first, last = first] = range.split("-").map(Number);
+      return Array.from({ length: last - first + 1 }, (_, offset) => first + offset);
+    });
+}
+
+/** @param {Interval[]} intervals @param {number} startMs @param {number} endMs */
+export function overlapsAny(intervals, startMs, endMs) {
+  return intervals.some((interval) => interval.startMs <= endMs && startMs <= interval.endMs);
+}
+
+export class Run {
+  /** @param {string} directory */
+  constructor(directory) {
+    const json = JSON.parse(readFileSync(join(directory, "run.json"), "utf8"));
+    /** @type {string[]} */
+    this.hostDirectories = Array.from({ length: json.host_count }, (_, host) => join(directory, `host-${host}`));
+    /** @type {number} */
+    this.clockErrorMs = json.clock_error_ms;
+    /** @type {{room_id: string, servers: number[]}[]} */
+    this.rooms = json.rooms;
+    /** @type {number[][][]} */
+    this.finalGroups = json.final_groups;
+    /** @type {boolean} */
+    this.isConverged = json.converged;
+    /** @type {Server[]} */
+    this.servers = json.servers.map((/** @type {any} */ { name, host, behavior }) => ({
+      name,
+      host,
+      isHonest: behavior === null,
+      outages: [],
+      diskLosses: [],
+    }));
+    this.serversByName = new Map(this.servers.map((server) => [server.name, server]));
+    this.#readFaults(json.steps);
+  }
+
+  /** @param {{step: {do: string, servers?: string}, start_ms: number, end_ms: number}[]} steps */
+  #readFaults(steps) {
+    const snapshotTimes = new Map();
+    for (const { step, start_ms: stepStartMs, end_ms: stepEndMs } of steps) {
+      const startMs = stepStartMs - this.clockErrorMs;
+      const endMs = stepEndMs + this.clockErrorMs;
+      for (const index of step.servers === undefined ? [] : parseIndexRanges(step.servers)) {
+        const { outages, diskLosses } = this.servers[index];
+        const openOutage = outages.find((outage) => outage.endMs === Infinity);
+        if (["kill", "pause"].includes(step.do) && !openOutage) outages.push({ startMs, endMs: Infinity });
+        if (["start", "resume"].includes(step.do) && openOutage) openOutage.endMs = endMs;
+        if (step.do === "snapshot_disk") snapshotTimes.set(index, startMs);
+        if (step.do === "restore_disk") diskLosses.push({ startMs: snapshotTimes.get(index), endMs });
+        if (step.do === "wipe_disk") diskLosses.push({ startMs: -Infinity, endMs });
+      }
+    }
+  }
+}

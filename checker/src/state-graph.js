@@ -1,0 +1,110 @@
+// State frontiers and verdicts, as docs/permissions.md defines them.
+import { AuthorizationRules, authorizeRoot } from "./authorization.js";
+import { parseValidContent } from "./content.js";
+import { addBits, hasBit, uniteBits } from "./persistent-array.js";
+import { EMPTY_STATE, StateEventTable } from "./state.js";
+import { resolveStates } from "./state-resolution.js";
+
+/** @typedef {import("./state.js").StateEvent} StateEvent */
+/**
+ * @typedef {object} Frontier
+ * @property {number} serial Unique in the room.
+ * @property {StateEvent[]} events By ascending ordinal.
+ * @property {import("./persistent-array.js").PersistentArray} ancestors The ordinals of the events' proper ancestors.
+ * @property {import("./state.js").State | undefined} state Resolved on first use.
+ */
+/** @typedef {{id: string, timestamp: number, sender: string, type: string, stateKey: string | null, content: string | null}} EventFields */
+
+/** @type {Frontier} */
+export const EMPTY_FRONTIER = { serial: 0, events: [], ancestors: undefined, state: EMPTY_STATE };
+
+/** Whether `event` is in the frontier or is an ancestor of it. @param {Frontier} frontier @param {StateEvent} event */
+export function includesEvent(frontier, event) {
+  return hasBit(frontier.ancestors, event.ordinal) || frontier.events.includes(event);
+}
+
+export class StateGraph {
+  table = new StateEventTable();
+  /** Undefined until a root is accepted. @type {AuthorizationRules | undefined} */
+  rules;
+  resolutionCount = 0;
+  #frontierCount = 0;
+  /** @type {Map<string, Frontier>} */
+  #frontiersByOrdinals = new Map();
+  /** @type {Map<string, Frontier>} */
+  #frontiersByInputs = new Map();
+
+  /** The frontier of an event, from the frontiers after the events that it cites. @param {Frontier[]} inputs */
+  mergeFrontiers(inputs) {
+    if (inputs.every((input) => input === inputs[0])) return inputs[0] ?? EMPTY_FRONTIER;
+    const distinct = [...new Set(inputs)].sort((first, second) => second.serial - first.serial);
+    const key = distinct.map((input) => input.serial).join();
+    let frontier = this.#frontiersByInputs.get(key);
+    if (frontier === undefined) {
+      const ancestors = distinct.reduce((union, input) => uniteBits(union, input.ancestors), EMPTY_FRONTIER.ancestors);
+      const events = [...new Set(distinct.flatMap((input) => input.events))]
+        .filter((event) => !hasBit(ancestors, event.ordinal))
+        .sort((first, second) => first.ordinal - second.ordinal);
+      frontier = this.#internFrontier(events, ancestors);
+      this.#frontiersByInputs.set(key, frontier);
+    }
+    return frontier;
+  }
+
+  /** @param {StateEvent[]} events @param {Frontier["ancestors"]} ancestors */
+  #internFrontier(events, ancestors) {
+    const key = events.map((event) => event.ordinal).join();
+    let frontier = this.#frontiersByOrdinals.get(key);
+    if (frontier === undefined) {
+      const state = events.length === 1 ? events[0].stateAfter : undefined;
+      frontier = { serial: ++this.#frontierCount, events, ancestors, state };
+      this.#frontiersByOrdinals.set(key, frontier);
+    }
+    return frontier;
+  }
+
+  /** @param {Frontier} frontier */
+  getState(frontier) {
+    if (frontier.state === undefined) {
+      const states = frontier.events.map((event) => event.stateAfter);
+      frontier.state = resolveStates(this.table, /** @type {AuthorizationRules} */ (this.rules), states);
+      this.resolutionCount++;
+    }
+    return frontier.state;
+  }
+
+  /** Resolves the frontier only if the key is not unconflicted. @param {Frontier} frontier @param {string} type @param {string} stateKey */
+  getStateEvent(frontier, type, stateKey) {
+    const keyIndex = this.table.getKeyIndex(type, stateKey);
+    if (keyIndex === 0) return undefined;
+    if (frontier.state === undefined) {
+      const first = this.table.getEvent(frontier.events[0].stateAfter, keyIndex);
+      if (first && frontier.events.every((event) => this.table.getEvent(event.stateAfter, keyIndex) === first)) {
+        return first;
+      }
+    }
+    return this.table.getEvent(this.getState(frontier), keyIndex);
+  }
+
+  /**
+   * Authorizes an event that has a sender. The first event must be the root.
+   * @param {EventFields} event @param {Frontier} frontier
+   * @returns {Frontier | null} The frontier after the event, or null if it is rejected.
+   */
+  applyEvent({ id, timestamp, sender, type, stateKey, content: contentText }, frontier) {
+    const content = stateKey === null ? {} : parseValidContent(contentText);
+    if (content === null) return null;
+    const followsRootOnly = frontier.events.length === 1 && frontier.events[0].ordinal === 1;
+    const candidate = { id, timestamp, sender, type, stateKey, content, followsRootOnly };
+    if (this.rules === undefined) {
+      if (!authorizeRoot(content)) return null;
+      this.rules = new AuthorizationRules(sender, content);
+    } else if (!this.rules.authorizeEvent(candidate, (type, key) => this.getStateEvent(frontier, type, key)?.content)) {
+      return null;
+    }
+    if (stateKey === null) return frontier;
+    const event = this.table.addEvent({ ...candidate, stateKey }, this.getState(frontier));
+    const ordinals = frontier.events.map((ancestor) => ancestor.ordinal);
+    return this.#internFrontier([event], addBits(frontier.ancestors, ordinals));
+  }
+}

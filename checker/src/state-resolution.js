@@ -1,0 +1,134 @@
+// State resolution v2.1 as docs/permissions.md defines it. Comments give the step numbers.
+import { POWER_LEVELS } from "./event-types.js";
+import { compareEvents } from "./identifiers.js";
+import { getValue, visitDifferences } from "./persistent-array.js";
+import { sortTopologically } from "./topological-sort.js";
+
+/** @typedef {import("./state.js").State} State */
+/** @typedef {import("./state.js").StateEvent} StateEvent */
+/** @typedef {import("./state.js").StateEventTable} StateEventTable */
+/** @typedef {import("./authorization.js").AuthorizationRules} AuthorizationRules */
+
+/** A key or an auth chain differs among the states exactly if it differs between two consecutive ones. */
+function findDifferences(/** @type {StateEventTable} */ table, /** @type {State[]} */ states) {
+  /** @type {Set<number>} */
+  const conflictedKeys = new Set();
+  /** @type {Set<StateEvent>} */
+  const conflictedEvents = new Set();
+  /** @type {Set<StateEvent>} */
+  const authDifference = new Set();
+  for (let index = 1; index < states.length; index++) {
+    visitDifferences(states[index - 1].entries, states[index].entries, (keyIndex, first, second) => {
+      conflictedKeys.add(keyIndex);
+      if (first !== 0) conflictedEvents.add(table.events[first]);
+      if (second !== 0) conflictedEvents.add(table.events[second]);
+    });
+    visitDifferences(states[index - 1].referenceCounts, states[index].referenceCounts, (ordinal, first, second) => {
+      if (first === 0 || second === 0) authDifference.add(table.events[ordinal]);
+    });
+  }
+  return { conflictedKeys, conflictedEvents, authDifference };
+}
+
+/**
+ * Returns `sources` and the events on the paths of auth events from a source to a target. The search runs
+ * forward from the targets first, because an event's auth chain is usually far larger than its descendants.
+ * @param {Iterable<StateEvent>} sources @param {Iterable<StateEvent>} targets
+ * @param {(event: StateEvent) => boolean} isInAnyAuthChain
+ */
+function findAuthPaths(sources, targets, isInAnyAuthChain) {
+  const pathEvents = new Set(sources);
+  let maxOrdinal = 0;
+  for (const source of pathEvents) maxOrdinal = Math.max(maxOrdinal, source.ordinal);
+  const descendants = new Set(targets);
+  for (const event of descendants) {
+    for (const child of event.authChildren) {
+      if (child.ordinal >= maxOrdinal) break;
+      // A child without children is on no path, except as a source.
+      if (child.authChildren.length > 0 && isInAnyAuthChain(child)) descendants.add(child);
+    }
+  }
+  for (const event of pathEvents) {
+    for (const authEvent of event.authEvents) if (descendants.has(authEvent)) pathEvents.add(authEvent);
+  }
+  return pathEvents;
+}
+
+/** Step 2. @param {StateEvent[]} events @param {AuthorizationRules} rules */
+function sortByPower(events, rules) {
+  const indexes = new Map(events.map((event, index) => [event, index]));
+  const items = events.map((event) => ({
+    event,
+    level: rules.getUserLevel(event.levelsEvent?.content, event.sender),
+    dependencies: event.authEvents.map((authEvent) => indexes.get(authEvent) ?? -1).filter((index) => index >= 0),
+  }));
+  return sortTopologically(
+    items,
+    (index) => items[index].dependencies,
+    (first, second) =>
+      first.level === second.level ? compareEvents(first.event, second.event) : second.level - first.level,
+  ).map((item) => item.event);
+}
+
+/** Steps 3 and 4. @param {StateEvent[]} events @param {StateEvent | undefined} mainlineHead */
+function sortByMainline(events, mainlineHead) {
+  /** @type {Map<StateEvent, number>} */
+  const depths = new Map();
+  /** @param {StateEvent | undefined} levelsEvent */
+  function getDepth(levelsEvent) {
+    const visited = [];
+    let depth;
+    for (let event = levelsEvent; event && depth === undefined; event = event.levelsEvent) {
+      visited.push(event);
+      depth = depths.get(event) ?? (mainlineHead?.hasInMainline(event) ? event.mainlineLength : undefined);
+    }
+    for (const event of visited) depths.set(event, depth ?? 0);
+    return depth ?? 0;
+  }
+  return events
+    .map((event) => ({ event, depth: getDepth(event.levelsEvent) }))
+    .sort((first, second) => first.depth - second.depth || compareEvents(first.event, second.event))
+    .map((item) => item.event);
+}
+
+/** @param {StateEventTable} table @param {AuthorizationRules} rules @param {State[]} states At least one. */
+export function resolveStates(table, rules, states) {
+  const base = states[states.length - 1];
+  const { conflictedKeys, conflictedEvents, authDifference } = findDifferences(table, states);
+  /** @param {StateEvent} event */
+  const isInAnyAuthChain = (event) => getValue(base.referenceCounts, event.ordinal) > 0 || authDifference.has(event);
+  const fullSet = findAuthPaths(conflictedEvents, conflictedEvents, isInAnyAuthChain);
+  for (const event of authDifference) fullSet.add(event);
+
+  /** @type {Map<number, StateEvent>} */
+  const partialState = new Map();
+  /** @param {StateEvent} event */
+  function replayEvent(event) {
+    const isAuthorized = rules.authorizeEvent(event, (type, stateKey) => {
+      const keyIndex = table.getKeyIndex(type, stateKey);
+      return (partialState.get(keyIndex) ?? event.authEvents.find((other) => other.keyIndex === keyIndex))?.content;
+    });
+    if (isAuthorized) partialState.set(event.keyIndex, event);
+  }
+
+  const events = [...fullSet];
+  const powerClosure = findAuthPaths(
+    events.filter((event) => event.isPowerEvent),
+    events.filter((event) => !event.isPowerEvent),
+    isInAnyAuthChain,
+  ); // 1
+  const powerEvents = events.filter((event) => powerClosure.has(event));
+  const otherEvents = events.filter((event) => !powerClosure.has(event));
+  sortByPower(powerEvents, rules).forEach(replayEvent);
+  sortByMainline(otherEvents, partialState.get(table.getKeyIndex(POWER_LEVELS, ""))).forEach(replayEvent);
+
+  /** @type {Map<number, number>} */
+  const changes = new Map(); // 5
+  for (const keyIndex of [...conflictedKeys, ...partialState.keys()]) {
+    const baseOrdinal = getValue(base.entries, keyIndex);
+    const ordinal = partialState.get(keyIndex)?.ordinal ?? 0;
+    const isUnconflicted = baseOrdinal !== 0 && !conflictedKeys.has(keyIndex);
+    if (!isUnconflicted && ordinal !== baseOrdinal) changes.set(keyIndex, ordinal);
+  }
+  return table.updateState(base, changes);
+}

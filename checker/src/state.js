@@ -1,0 +1,141 @@
+// Accepted state events, and immutable states that maintain their own auth chain.
+import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
+import { getValue, setValues, visitDifferences } from "./persistent-array.js";
+
+/** @typedef {import("./persistent-array.js").PersistentArray} PersistentArray */
+/** @typedef {import("./authorization.js").Candidate & {id: string, timestamp: number, stateKey: string}} StateFields */
+/**
+ * @typedef {object} State
+ * @property {PersistentArray} entries For each key index, the ordinal of its event, or 0.
+ * @property {PersistentArray} referenceCounts For each ordinal: 1 if the state holds the event, plus the number of
+ *   events of the state's auth chain that have it as an auth event. Non-zero exactly for the auth chain.
+ */
+
+/** @type {State} */
+export const EMPTY_STATE = { entries: undefined, referenceCounts: undefined };
+
+/** @param {{type: string, stateKey: string | null}} event @param {string} type */
+export function hasEmptyKey(event, type) {
+  return event.type === type && event.stateKey === "";
+}
+
+export class StateEvent {
+  /** The events that have this one as an auth event, by ascending ordinal. @type {StateEvent[]} */
+  authChildren = [];
+  stateAfter = EMPTY_STATE;
+
+  /**
+   * @param {StateFields} fields
+   * @param {number} ordinal From 1, in topological order.
+   * @param {number} keyIndex
+   * @param {StateEvent[]} authEvents
+   */
+  constructor(fields, ordinal, keyIndex, authEvents) {
+    this.id = fields.id;
+    this.timestamp = fields.timestamp;
+    this.sender = fields.sender;
+    this.type = fields.type;
+    this.stateKey = fields.stateKey;
+    this.content = fields.content;
+    this.followsRootOnly = fields.followsRootOnly;
+    this.ordinal = ordinal;
+    this.keyIndex = keyIndex;
+    this.authEvents = authEvents;
+    this.isPowerEvent =
+      hasEmptyKey(this, POWER_LEVELS) ||
+      hasEmptyKey(this, JOIN_RULES) ||
+      this.type === SEAL ||
+      (this.type === MEMBER && this.sender !== this.stateKey && ["leave", "ban"].includes(this.content.membership));
+    /** @type {StateEvent | undefined} */
+    const parent = authEvents.find((event) => event.type === POWER_LEVELS);
+    /** The power levels event among the auth events. @type {StateEvent | undefined} */
+    this.levelsEvent = parent;
+    /** For a power levels event, the length of its mainline. @type {number} */
+    this.mainlineLength = (parent?.mainlineLength ?? 0) + 1;
+    const jump = parent?.mainlineJump;
+    const hasEqualJumps =
+      parent && jump && 2 * jump.mainlineLength === parent.mainlineLength + (jump.mainlineJump?.mainlineLength ?? 0);
+    /** A skew-binary jump pointer along the mainline, for logarithmic look-ups. @type {StateEvent | undefined} */
+    this.mainlineJump = hasEqualJumps ? jump.mainlineJump : parent;
+  }
+
+  /** Whether the mainline of this power levels event includes `other`. @param {StateEvent} other */
+  hasInMainline(other) {
+    /** @type {StateEvent | undefined} */
+    let event = this;
+    while (event && event.mainlineLength > other.mainlineLength) {
+      /** @type {StateEvent | undefined} */
+      const jump = event.mainlineJump;
+      event = jump && jump.mainlineLength >= other.mainlineLength ? jump : event.levelsEvent;
+    }
+    return event === other;
+  }
+}
+
+/** The accepted state events of one room, and its interned state keys. */
+export class StateEventTable {
+  /** By ordinal; index 0 is unused. @type {StateEvent[]} */
+  events = new Array(1);
+  /** @type {Map<string, Map<string, number>>} */
+  #keyIndexes = new Map();
+  #keyCount = 0;
+
+  /** Returns 0, which no state maps, for a key without events. @param {string} type @param {string} stateKey */
+  getKeyIndex(type, stateKey) {
+    return this.#keyIndexes.get(type)?.get(stateKey) ?? 0;
+  }
+
+  /** @param {State} state @param {number} keyIndex @returns {StateEvent | undefined} */
+  getEvent(state, keyIndex) {
+    return this.events[getValue(state.entries, keyIndex)];
+  }
+
+  /** @param {State} state */
+  listEvents(state) {
+    /** @type {StateEvent[]} */
+    const events = [];
+    visitDifferences(state.entries, undefined, (_, ordinal) => events.push(this.events[ordinal]));
+    return events;
+  }
+
+  /** @param {StateFields} fields @param {State} stateBefore */
+  addEvent(fields, stateBefore) {
+    const { type, stateKey, sender, content } = fields;
+    if (this.getKeyIndex(type, stateKey) === 0) {
+      this.#keyIndexes.set(type, (this.#keyIndexes.get(type) ?? new Map()).set(stateKey, ++this.#keyCount));
+    }
+    const keyIndex = this.getKeyIndex(type, stateKey);
+    const authKeys = new Set([this.getKeyIndex(POWER_LEVELS, ""), this.getKeyIndex(MEMBER, sender)]);
+    if (type === MEMBER || type === SEAL) authKeys.add(keyIndex);
+    if (type === MEMBER && ["join", "invite", "knock"].includes(content.membership)) {
+      authKeys.add(this.getKeyIndex(JOIN_RULES, ""));
+    }
+    const authEvents = [...authKeys].flatMap((authKey) => this.getEvent(stateBefore, authKey) ?? []);
+    const event = new StateEvent(fields, this.events.length, keyIndex, authEvents);
+    this.events.push(event);
+    for (const authEvent of authEvents) authEvent.authChildren.push(event);
+    event.stateAfter = this.updateState(stateBefore, new Map([[keyIndex, event.ordinal]]));
+    return event;
+  }
+
+  /** @param {State} state @param {Map<number, number>} changes Ordinals by key index; 0 removes a key. @returns {State} */
+  updateState(state, changes) {
+    /** @type {Map<number, number>} */
+    const counts = new Map();
+    /** @param {number[]} ordinals @param {1 | -1} increment */
+    const adjustCounts = (ordinals, increment) => {
+      for (let ordinal = ordinals.pop(); ordinal !== undefined; ordinal = ordinals.pop()) {
+        if (ordinal === 0) continue;
+        const count = counts.get(ordinal) ?? getValue(state.referenceCounts, ordinal);
+        counts.set(ordinal, count + increment);
+        if (count === 0 || count + increment === 0) {
+          for (const authEvent of this.events[ordinal].authEvents) ordinals.push(authEvent.ordinal);
+        }
+      }
+    };
+    const replacedOrdinals = [...changes.keys()].map((keyIndex) => getValue(state.entries, keyIndex));
+    adjustCounts([...changes.values()], 1);
+    adjustCounts(replacedOrdinals, -1);
+    return { entries: setValues(state.entries, changes), referenceCounts: setValues(state.referenceCounts, counts) };
+  }
+}
