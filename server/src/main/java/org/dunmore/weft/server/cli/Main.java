@@ -2,6 +2,7 @@ package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.TextFiles;
 import org.dunmore.weft.server.storage.StorageException;
@@ -30,25 +31,37 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     private Main() {}
 
-    public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+    public static void main(String[] arguments) throws Exception {
+        // The ahead-of-time cache cannot hold picocli's old class files, so a supervisor's command line bypasses the
+        // parser. That saves a third of a start (journal/jvm-options.md).
+        if (arguments.length == 3 && arguments[0].equals("server") && arguments[1].equals("--config")) {
+            try {
+                ServerCommand.runServer(Path.of(arguments[2]));
+            } catch (RuntimeException e) {
+                System.err.println(describeFailure(e));
+                System.exit(1);
+            }
+        } else {
+            System.exit(createCommandLine().execute(arguments));
+        }
     }
 
     /** Rethrows an exception that is a bug, so that its stack trace is printed. */
     private static String describeFailure(Exception exception) throws Exception {
-        return switch (exception) {
-            case ConfigException _, StorageException _ -> String.valueOf(exception.getMessage());
-            case FileSystemException failure -> failure.getFile() + ": " + TextFiles.describeFailure(failure);
-            case IOException failure -> TextFiles.describeFailure(failure);
-            default -> throw exception;
-        };
+        return "weft: "
+                + switch (exception) {
+                    case ConfigException _, StorageException _ -> String.valueOf(exception.getMessage());
+                    case FileSystemException failure -> failure.getFile() + ": " + TextFiles.describeFailure(failure);
+                    case IOException failure -> TextFiles.describeFailure(failure);
+                    default -> throw exception;
+                };
     }
 
     static CommandLine createCommandLine() {
         return new CommandLine(new Main())
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler((exception, command, _) -> {
-                    command.getErr().println("weft: " + describeFailure(exception));
+                    command.getErr().println(describeFailure(exception));
                     return 1;
                 });
     }

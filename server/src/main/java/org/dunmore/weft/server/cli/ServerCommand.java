@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.cli;
 
+import java.nio.file.Path;
 import org.dunmore.weft.server.Server;
 import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.config.ServerConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -13,6 +15,10 @@ final class ServerCommand implements Runnable {
 
     @Override
     public void run() {
-        Server.start(config.loadConfig(), new SystemTime()).runUntilShutdown();
+        runServer(config.file);
+    }
+
+    static void runServer(Path configFile) {
+        Server.start(ServerConfig.load(configFile), new SystemTime()).runUntilShutdown();
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
@@ -26,6 +27,7 @@ public final class TcpOptions {
 
     /** Returns whether the kernel lets this process select BBR. */
     public static boolean isBbrAvailable() {
+        Epoll.ensureAvailability();
         Channel probe = new EpollSocketChannel();
         try {
             return selectBbr(probe);
