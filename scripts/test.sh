@@ -48,13 +48,21 @@ run_stage() {
   esac
 }
 
+stop_jobs() {
+  jobs -p | xargs -r kill
+  exit 130
+}
+
 report_stage() {
   local stage=$1 log=$OUTPUT_DIRECTORY/$1.log reason result=passed start_seconds=$SECONDS
   reason=$(find_skip_reason "$stage")
   if [[ -n $reason ]]; then
     result=skipped
-  elif ! timeout --foreground --verbose "$STAGE_TIMEOUT_SECONDS" bash -ec "run_stage $stage" >"$log" 2>&1 </dev/null; then
-    result=failed
+  else
+    # timeout passes a signal on to all of the stage's processes.
+    timeout --verbose "$STAGE_TIMEOUT_SECONDS" bash -ec "run_stage $stage" >"$log" 2>&1 </dev/null &
+    trap stop_jobs TERM
+    wait $! || result=failed
   fi
   echo "$result $stage" >>"$OUTPUT_DIRECTORY/results"
   printf '%-8s%-32s%s\n' "$result" "$stage" "${reason:-$((SECONDS - start_seconds)) s}"
@@ -89,6 +97,7 @@ for file in ./*/package.json; do
   [[ -n $(find_skip_reason "$directory") ]] || (cd "$directory" && npm ci --loglevel=error >/dev/null)
 done
 
+trap stop_jobs INT TERM
 for stage in "${stages[@]}"; do
   (($(jobs -pr | wc -l) < MAX_PARALLEL_STAGES)) || wait -n
   report_stage "$stage" &
