@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A set of a room's events that holds a prefix of each branch. Every causally closed set has this form. */
 public final class EventSet {
@@ -15,15 +16,17 @@ public final class EventSet {
     }
 
     /**
-     * Returns the event at {@code position} and all its ancestors. The scan goes back until it has settled every branch,
-     * which takes as many rows as are concurrent with the event, so cache the result.
+     * Returns the events at {@code positions} and all their ancestors. The scan goes back until it has settled every branch,
+     * which takes as many rows as are concurrent with the events, so cache the result.
      */
-    public static EventSet computeCausalPast(Room room, int position) {
+    public static EventSet computeCausalPast(Room room, int... positions) {
+        int position = IntStream.of(positions).max().orElse(-1);
         EventSet past = new EventSet(room);
         List<Branch> branches = room.getChains().getBranchesByHeadPosition();
         BitSet citedDistances = new BitSet();
         BitSet reachedBranches = new BitSet();
-        citedDistances.set(0);
+        IntStream.of(positions).forEach(start -> citedDistances.set(position - start));
+        int maxStartDistance = citedDistances.length() - 1;
         for (int distance = 0; distance <= position; distance++) {
             StoredEvent event = room.getEvent(position - distance);
             if (citedDistances.get(distance) || past.contains(event)) {
@@ -33,7 +36,7 @@ public final class EventSet {
                     citedDistances.set(position - parentPosition);
                 }
             }
-            if (distance >= 16 && Integer.bitCount(distance) <= 2) {
+            if (distance >= maxStartDistance + 16 && Integer.bitCount(distance) <= 2) {
                 past.addCitedBranches(branches);
                 if (branches.stream()
                         .allMatch(branch -> reachedBranches.get(branch.index)
@@ -44,6 +47,22 @@ public final class EventSet {
             }
         }
         return past;
+    }
+
+    /** Returns whether signatures on this set's own events cover those of them that {@code held} lacks. */
+    public boolean isProvableTo(EventSet held) {
+        EventSet covered = new EventSet(room);
+        int startPosition = held.findFirstGapBound();
+        for (int position = room.getLength() - 1; position >= startPosition; position--) {
+            StoredEvent event = room.getEvent(position);
+            if (contains(event) && !held.contains(event) && !covered.contains(event)) {
+                if (event.getSignature() == null) {
+                    return false;
+                }
+                covered.add(event);
+            }
+        }
+        return true;
     }
 
     public boolean contains(StoredEvent event) {

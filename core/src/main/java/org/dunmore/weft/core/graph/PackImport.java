@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -22,9 +21,7 @@ import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateGraph;
 
 /**
@@ -85,15 +82,6 @@ public final class PackImport {
             }
         }
         cost = (long) EVENT_COST * events.length;
-    }
-
-    /** A merge event needs no authorization, so only a server with a joined user may start a chain with one. */
-    static boolean mayStartChainWithMerge(RoomState state, String serverName) {
-        boolean[] joined = {false};
-        state.forEach(event -> joined[0] |= event.type().equals(EventTypes.MEMBER)
-                && event.membership() == Membership.JOIN
-                && Identifiers.getServerName(event.stateKey()).equals(serverName));
-        return joined[0];
     }
 
     /** Looks up a bounded number of the events outside the pack that it cites. */
@@ -383,10 +371,11 @@ public final class PackImport {
                 parentPositions,
                 frontier,
                 positions[externalCount + index]);
+        // A merge event needs no authorization, so only a server with a joined user may start a chain with one.
         if (entry.sequence() == 1
                 && (!row.accepted()
                         || (entry.body().isMerge()
-                                && !mayStartChainWithMerge(room.getState(frontier), certificate.name())))) {
+                                && !RoomServers.hasJoinedUser(room.getState(frontier), certificate.name())))) {
             throw new MalformedDataException("chain of " + certificate.name() + " starts with an unauthorized event");
         }
         return row;

@@ -177,7 +177,7 @@ public final class RoomRegistry {
 
     private boolean canMerge(Room room) {
         return findOwnOrigin(room) != null
-                || PackImport.mayStartChainWithMerge(
+                || RoomServers.hasJoinedUser(
                         room.getState(room.mergeFrontiersAfter(selectParents(room))), getServerName());
     }
 

@@ -61,6 +61,14 @@ public final class RoomServers {
         return removalPosition[0];
     }
 
+    static boolean hasJoinedUser(RoomState state, String serverName) {
+        boolean[] joined = {false};
+        state.forEach(event -> joined[0] |= event.type().equals(EventTypes.MEMBER)
+                && event.membership() == Membership.JOIN
+                && Identifiers.getServerName(event.stateKey()).equals(serverName));
+        return joined[0];
+    }
+
     private int findEndOfJoin(StateEvent memberEvent) {
         StateEvent event = memberEvent;
         while (true) {

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Pack;
@@ -39,7 +40,8 @@ final class OutboundStream implements Connection.Lane {
     /** Set while the peer is removed from the room: it may read only the removal and that event's past. */
     private @Nullable EventSet removalPast;
 
-    private int removalPosition = -1;
+    private int[] removalPositions = {};
+    private int noticePosition = -1;
     private int rightsVersion = -1;
     private boolean mayRead;
 
@@ -85,18 +87,14 @@ final class OutboundStream implements Connection.Lane {
 
     @Override
     public boolean hasWork() {
-        return !closed
-                && (pendingPack != null
-                        || rightsVersion != replica.getRights().getVersion()
-                        || cursor < getLimit()
-                        || isStatusDue());
+        return !closed && (pendingPack != null || hasStaleRights() || cursor < getLimit() || isStatusDue());
     }
 
     @Override
     public long runSlice() {
         long cost = 1;
         if (pendingPack == null) {
-            if (rightsVersion != replica.getRights().getVersion()) {
+            if (hasStaleRights()) {
                 cost += updateRights();
             }
             if (cursor < getLimit()) {
@@ -114,6 +112,10 @@ final class OutboundStream implements Connection.Lane {
         return cost;
     }
 
+    private boolean hasStaleRights() {
+        return rightsVersion != replica.getRights().getVersion() || noticePosition != link.removalNotice.getPosition();
+    }
+
     private boolean canServe() {
         return mayRead || removalPast != null;
     }
@@ -124,7 +126,9 @@ final class OutboundStream implements Connection.Lane {
     }
 
     private int getLimit() {
-        return mayRead || (removalPast != null && cursor <= removalPosition) ? replica.getSendableLength() : 0;
+        return mayRead || (removalPast != null && cursor <= removalPositions[removalPositions.length - 1])
+                ? replica.getSendableLength()
+                : 0;
     }
 
     private long updateRights() {
@@ -134,15 +138,28 @@ final class OutboundStream implements Connection.Lane {
         rightsVersion = rights.getVersion();
         String serverName = connection.getPeer().getName();
         mayRead = rights.isJoined(serverName) || rights.mayJoin(serverName, request.joiningUser());
-        int formerRemovalPosition = removalPosition;
-        removalPosition = mayRead || !request.joiningUser().isEmpty() ? -1 : rights.findRemovalPosition(serverName);
+        noticePosition = link.removalNotice.getPosition();
+        int[] formerPositions = removalPositions;
+        removalPositions = mayRead || !request.joiningUser().isEmpty()
+                ? new int[0]
+                : IntStream.of(rights.findRemovalPosition(serverName), noticePosition)
+                        .filter(position -> position >= 0)
+                        .distinct()
+                        .sorted()
+                        .toArray();
+        boolean removalChanged = !Arrays.equals(removalPositions, formerPositions);
         long cost = mayRead ? 0 : 1000;
-        if (removalPosition != formerRemovalPosition) {
-            removalPast = removalPosition < 0 ? null : EventSet.computeCausalPast(room, removalPosition);
-            cost += Math.max(0, removalPosition) / 10;
+        if (removalChanged) {
+            // This server may hold signatures only on events after a removal. The one that wrote it holds them all.
+            int[] provablePositions = IntStream.of(removalPositions)
+                    .filter(position ->
+                            EventSet.computeCausalPast(room, position).isProvableTo(holdings.getEvents()))
+                    .toArray();
+            removalPast = provablePositions.length == 0 ? null : EventSet.computeCausalPast(room, provablePositions);
+            cost += (long) removalPositions.length * room.getLength() / 5;
             connection.chargeOverhead(cost, "history after its removal");
         }
-        if (firstCheck || mayRead != couldRead || removalPosition != formerRemovalPosition) {
+        if (firstCheck || mayRead != couldRead || removalChanged) {
             cursor = holdings.getEvents().findFirstGapBound();
             cost += room.getChains().getBranchCount();
         }
@@ -212,7 +229,7 @@ final class OutboundStream implements Connection.Lane {
                 event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
         Pack pack = result.pack();
         if (pack != null && permitted != null && !pack.hasCoveringSignatures()) {
-            // The signatures are on events after the removal. The server that wrote the removal offers it instead.
+            // A fork can put the signature that covers an event into a later pack.
             removalPast = null;
             return 0;
         }

@@ -58,6 +58,7 @@ public final class RoomLink {
     private static final int BUSY_TIP_COUNT = 4;
 
     final AnnouncedTips announcedTips;
+    final RemovalNotice removalNotice;
 
     /** A random fraction of 1,000 that spreads the reactions of different servers to one gap. */
     final int jitterPermille;
@@ -101,6 +102,7 @@ public final class RoomLink {
         this.jitterPermille = jitterPermille;
         roomId = replica.getRoom().getId();
         announcedTips = new AnnouncedTips(replica.getRoom());
+        removalNotice = new RemovalNotice(replica, peer.getName());
         connection = peer.getConnection();
     }
 
@@ -193,6 +195,7 @@ public final class RoomLink {
         peerMode = LinkMode.NONE;
         receivedPresence = Set.of();
         announcedTips.clear();
+        removalNotice.clear();
         resetSentState();
         restartBackoff.reset();
         if (connection == null) {
@@ -217,6 +220,8 @@ public final class RoomLink {
         if (getMode() != LinkMode.NONE || inbound != null) {
             connection.markUsed();
         }
+        removalNotice.update(connection);
+        wakeOutbound();
         return Math.min(updateSubscription(connection, now), announceTips(connection, now));
     }
 
@@ -312,7 +317,10 @@ public final class RoomLink {
         Room room = replica.getRoom();
         switch (message) {
             case Link link -> peerMode = link.mode();
-            case Announce announce -> announcedTips.add(announce.tips(), replica.getNow());
+            case Announce announce -> {
+                announcedTips.add(announce.tips(), replica.getNow());
+                removalNotice.recordTips(announce.tips());
+            }
             case Offer offer -> announcedTips.add(List.of(offer.eventId()), replica.getNow());
             case Presence presence -> {
                 receivedPresence = new HashSet<>(presence.memberHashes());

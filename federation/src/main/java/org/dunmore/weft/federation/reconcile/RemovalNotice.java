@@ -1,0 +1,94 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Removals;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.wire.Message.Announce;
+
+/**
+ * Tells a peer of its removal if its announced tips show that it has missed it. Nothing else would: the server that
+ * wrote the removal may be down, may have delivered it to a disk that was later restored, or may not know that it
+ * removed anybody.
+ */
+final class RemovalNotice {
+    private final RoomReplica replica;
+    private final Room room;
+    private final String serverName;
+
+    /** The announcement being examined, and the newest one after it. */
+    private List<EventId> tips = List.of();
+
+    private List<EventId> newerTips = List.of();
+    private int checkedLength = -1;
+    private int position = -1;
+
+    RemovalNotice(RoomReplica replica, String serverName) {
+        this.replica = replica;
+        this.serverName = serverName;
+        room = replica.getRoom();
+    }
+
+    /** Returns the position of the event that was last announced to the peer as its removal, or -1. */
+    int getPosition() {
+        return position;
+    }
+
+    void recordTips(List<EventId> announcedTips) {
+        newerTips = announcedTips;
+    }
+
+    void clear() {
+        tips = List.of();
+        newerTips = List.of();
+        position = -1;
+    }
+
+    /** Examines each announcement of a peer that is not joined once, as soon as this server holds its tips. */
+    void update(Connection connection) {
+        if (replica.isMember(serverName)) {
+            position = -1;
+            return;
+        }
+        while (!connection.isThrottled() && selectTips() && checkedLength != room.getLength()) {
+            checkedLength = room.getLength();
+            int[] tipPositions = tips.stream()
+                    .mapToInt(room::findPosition)
+                    .takeWhile(tipPosition -> tipPosition >= 0)
+                    .toArray();
+            connection.chargeOverhead(100L * (tipPositions.length + 1), "announcements");
+            if (tipPositions.length == tips.size()) {
+                tips = List.of();
+                announceRemoval(connection, tipPositions);
+            }
+        }
+    }
+
+    private boolean selectTips() {
+        if (tips.isEmpty()) {
+            tips = newerTips;
+            newerTips = List.of();
+            checkedLength = -1;
+        }
+        return !tips.isEmpty();
+    }
+
+    private void announceRemoval(Connection connection, int[] tipPositions) {
+        long startWorkCount = room.getWorkCount();
+        int removalPosition = Removals.findUnknownRemoval(room, serverName, tipPositions);
+        long cost =
+                room.getWorkCount() - startWorkCount + room.getCurrentState().size();
+        if (removalPosition >= 0) {
+            cost += room.getLength() / 5;
+            EventSet held = EventSet.computeCausalPast(room, tipPositions);
+            if (EventSet.computeCausalPast(room, removalPosition).isProvableTo(held)) {
+                position = removalPosition;
+                connection.send(new Announce(
+                        room.getId(), List.of(room.getEvent(position).getId())));
+            }
+        }
+        connection.chargeOverhead(cost, "history after its removal");
+    }
+}
