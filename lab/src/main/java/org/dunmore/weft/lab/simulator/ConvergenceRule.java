@@ -1,7 +1,10 @@
 package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +50,32 @@ final class ConvergenceRule {
     private static boolean hasReachedMember(
             Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
         if (server.isJoined(room.getId())) {
-            return simulation.hasConverged(room.getId(), List.of(server, member));
+            return simulation.hasConverged(room.getId(), List.of(server, member))
+                    || hasUnprovableRemoval(server, room, member);
         }
         Origin origin = server.getNode().getRooms().findOwnOrigin(room);
         return origin == null
                 || !member.isJoined(room.getId())
                 || simulation.checker.isReplicated(origin.getLatestBranch().getHeadId());
+    }
+
+    /**
+     * Returns whether {@code member} holds all of {@code server}'s events and its removal, but not the signatures on that
+     * removal's past. It may not send the later events that carry them.
+     */
+    private static boolean hasUnprovableRemoval(SimulatedServer server, Room room, SimulatedServer member) {
+        Room memberRoom = member.findRoom(room.getId());
+        if (memberRoom == null || memberRoom.getServers().isJoined(server.getName())) {
+            return false;
+        }
+        int[] tipPositions =
+                room.getTipIds().stream().mapToInt(memberRoom::findPosition).toArray();
+        if (IntStream.of(tipPositions).anyMatch(position -> position < 0)) {
+            return false;
+        }
+        int removalPosition = Removals.findUnknownRemoval(memberRoom, server.getName(), tipPositions);
+        return removalPosition >= 0
+                && !EventSet.computeCausalPast(memberRoom, removalPosition)
+                        .isProvableTo(EventSet.computeCausalPast(memberRoom, tipPositions));
     }
 }

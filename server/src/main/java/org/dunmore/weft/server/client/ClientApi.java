@@ -39,7 +39,7 @@ public final class ClientApi {
         Devices devices = new Devices(context);
         SessionRouter routes = new SessionRouter(context, router, devices);
         CapabilityEndpoints.addRoutes(context, routes);
- WebClient.addRoutes(router);
+        WebClient.addRoutes(router);
 
         accounts = new Accounts(context, devices);
         registrationTokens = new RegistrationTokens(context);

@@ -1,12 +1,12 @@
 package org.dunmore.weft.server.client;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 
 /** Serves the built-in web client. The build copies its files from {@code web/src/main} into the jar. */
 final class WebClient {
