@@ -2,9 +2,12 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -85,19 +88,27 @@ final class Redactions {
         return hasRedactions && store.get(startKey(target.getId()).toByteArray()) != null;
     }
 
-    /** Returns the redaction of {@code target} that takes effect and has the least (sequence, ID), or null. */
+    /**
+     * Returns the redaction of {@code target} that takes effect and has the least (sequence, ID), or null.
+     *
+     * @param suppressionListener receives the position of each redaction of {@code target} that is suppressed
+     */
     @Nullable
-    StoredEvent findRedaction(StoredEvent target) {
+    StoredEvent findRedaction(StoredEvent target, IntConsumer suppressionListener) {
         IntList positions = new IntArrayList();
         store.scanPrefix(
                 startKey(target.getId()).toByteArray(),
                 (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
-        return positions
-                .intStream()
-                .mapToObj(room::getEvent)
-                .filter(redaction -> computeEffect(redaction, target) == Effect.APPLIED)
-                .min(PRECEDENCE)
-                .orElse(null);
+        List<StoredEvent> applied = new ArrayList<>();
+        for (int position : positions) {
+            StoredEvent redaction = room.getEvent(position);
+            switch (computeEffect(redaction, target)) {
+                case APPLIED -> applied.add(redaction);
+                case SUPPRESSED -> suppressionListener.accept(position);
+                case INVALID -> {}
+            }
+        }
+        return applied.stream().min(PRECEDENCE).orElse(null);
     }
 
     /** Returns the stored event that {@code redaction} names, or null. */
@@ -117,8 +128,7 @@ final class Redactions {
         if (!isSameServer && !hadPower(redaction, sender)) {
             return Effect.INVALID;
         }
-        return seals.findVoidingSeal(redaction, sender) == null
-                        && (isSameServer || precedesLossOfPower(redaction, sender))
+        return !seals.isVoid(redaction, sender) && (isSameServer || precedesLossOfPower(redaction, sender))
                 ? Effect.APPLIED
                 : Effect.SUPPRESSED;
     }

@@ -146,9 +146,7 @@ public final class Retractions {
             StoredEvent event = room.getEvent(position);
             if (event.isAccepted() && !event.isMerge() && !event.isState()) {
                 EventBody body = event.getBody();
-                StateEvent seal = seals.findVoidingSeal(event, body.sender());
-                if (seal != null
-                        && seal.position() == sealPosition
+                if (seals.isVoid(event, body.sender(), seal -> seal.position() == sealPosition)
                         && !body.type().equals(EventTypes.REDACTION)) {
                     appendRetraction(position, sealPosition);
                 }

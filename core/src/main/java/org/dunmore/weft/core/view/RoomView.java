@@ -81,7 +81,7 @@ public final class RoomView {
                 return null;
             }
         }
-        return seals.findVoidingSeal(event, body.sender()) == null ? annotateEvent(event, body, dependencies) : null;
+        return seals.isVoid(event, body.sender()) ? null : annotateEvent(event, body, dependencies);
     }
 
     /** Returns an accepted event with its redaction and label, even if timelines omit it: a void event may be state. */
@@ -139,7 +139,7 @@ public final class RoomView {
         return new ShownEvent(
                 event,
                 body,
-                isTargeted ? redactions.findRedaction(event) : null,
+                isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null,
                 banPosition >= 0 && !ancestry.isInPast(room, event, banPosition));
     }
 

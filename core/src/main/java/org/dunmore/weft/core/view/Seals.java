@@ -1,8 +1,10 @@
 package org.dunmore.weft.core.view;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -44,20 +46,20 @@ public final class Seals {
         return sealsByStateKey.values();
     }
 
-    /** Returns a seal that makes {@code event} void, or null. */
-    @Nullable
-    StateEvent findVoidingSeal(StoredEvent event, String sender) {
-        if (sealsByStateKey.isEmpty()) {
-            return null;
-        }
-        StateEvent userSeal = findVoidingSealAt(StateChange.USER_SEAL_PREFIX + sender, event);
-        return userSeal != null
-                ? userSeal
-                : findVoidingSealAt(StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(sender), event);
+    boolean isVoid(StoredEvent event, String sender) {
+        return !sealsByStateKey.isEmpty() && isVoid(event, sender, _ -> true);
     }
 
-    private @Nullable StateEvent findVoidingSealAt(String stateKey, StoredEvent event) {
-        StateEvent seal = sealsByStateKey.get(stateKey);
-        return seal == null || ancestry.isInPast(room, event, seal.position()) ? null : seal;
+    /** Returns whether a seal that {@code sealFilter} accepts makes {@code event} void. */
+    boolean isVoid(StoredEvent event, String sender, Predicate<StateEvent> sealFilter) {
+        for (String stateKey : List.of(
+                StateChange.USER_SEAL_PREFIX + sender,
+                StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(sender))) {
+            StateEvent seal = sealsByStateKey.get(stateKey);
+            if (seal != null && sealFilter.test(seal) && !ancestry.isInPast(room, event, seal.position())) {
+                return true;
+            }
+        }
+        return false;
     }
 }

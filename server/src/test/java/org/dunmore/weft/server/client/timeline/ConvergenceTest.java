@@ -1,0 +1,144 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/** Concurrent bans, demotions, seals and redactions on three servers end in one history and one state. */
+class ConvergenceTest {
+    private static final int SEED_COUNT = Integer.getInteger("weft.view.seeds", 40);
+
+    private final List<TestServer> servers =
+            Stream.of("a.test", "b.test", "c.test").map(TestServer::new).toList();
+    private final List<TestUser> observers =
+            servers.stream().map(server -> server.getUser("observer")).toList();
+    private final List<TestUser> actors = servers.stream()
+            .flatMap(server -> Stream.of(server.getUser("one"), server.getUser("two")))
+            .toList();
+    private final TestUser creator = servers.getFirst().getUser("creator");
+    private final RoomId room = creator.createRoom(
+            Stream.concat(observers.stream(), actors.stream()).toArray(TestUser[]::new));
+    private final List<EventId> messageIds = new ArrayList<>();
+
+    static IntStream getSeeds() {
+        return IntStream.range(0, SEED_COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void serversAndClientsConverge(int seed) {
+        Random random = new Random(seed);
+        setRandomLevels(creator, random);
+        heal();
+        List<SyncClient> observingClients = new ArrayList<>();
+        for (TestUser observer : observers) {
+            observingClients.add(new SyncClient(observer, room));
+            observingClients.add(new SyncClient(observer, room, "&use_state_after=true"));
+        }
+        List<SyncClient> clients = new ArrayList<>(observingClients);
+        actors.forEach(actor -> clients.add(new SyncClient(actor, room)));
+        for (int step = 0; step < 400; step++) {
+            TestServer server = selectRandom(servers, random);
+            switch (random.nextInt(20)) {
+                case 0, 1 -> server.pullFrom(selectRandom(servers, random), room);
+                case 2, 3, 4, 5 -> selectRandom(clients, random).syncOnce();
+                case 6 ->
+                    server.getUser("observer")
+                            .get(room, "/messages?dir=b&limit=30")
+                            .assertOk();
+                case 7 -> {
+                    if (random.nextInt(8) == 0) {
+                        server.restart(server.store);
+                        clients.add(new SyncClient(server.getUser("observer"), room));
+                    }
+                }
+                default -> sendRandomEvent(random);
+            }
+        }
+        heal();
+        clients.forEach(SyncClient::catchUp);
+
+        List<JsonNode> history = observers.getFirst().readHistory(room);
+        for (int index = 0; index < actors.size(); index++) {
+            SyncClient client = clients.get(observingClients.size() + index);
+            boolean isJoined = actors.get(index)
+                            .server()
+                            .getRoom(room)
+                            .getCurrentState()
+                            .getMembership(actors.get(index).id())
+                    == Membership.JOIN;
+            assertThat(client.section).isEqualTo(isJoined ? "join" : "leave");
+        }
+        clients.stream().filter(client -> client.section.equals("join")).forEach(SyncClient::assertStateIsCurrent);
+        for (SyncClient client : observingClients) {
+            assertThat(TestUser.listIds(client.timeline.stream()
+                            .filter(event -> !event.has("redacts"))
+                            .toList()))
+                    .doesNotHaveDuplicates();
+            HistoryOrderTest.assertCausal(servers.getFirst().getRoom(room), TestUser.listIds(client.timeline));
+            assertThat(client.getTexts().stream()
+                            .filter(text -> !text.isEmpty())
+                            .toList())
+                    .isSubsetOf(TestUser.listTexts(history));
+        }
+        for (TestUser observer : observers) {
+            assertThat(observer.readHistory(room)).isEqualTo(history);
+            observer.server().restart(observer.server().store);
+            assertThat(observer.readHistory(room)).isEqualTo(history);
+        }
+    }
+
+    private void sendRandomEvent(Random random) {
+        TestUser sender = random.nextInt(8) == 0 ? creator : selectRandom(actors, random);
+        TestUser target = selectRandom(actors, random);
+        try {
+            switch (random.nextInt(16)) {
+                case 0 -> sender.setMembership(room, target, "ban");
+                case 1, 2 -> sender.setMembership(room, target, "leave");
+                case 3, 4 -> target.join(room);
+                case 5 -> setRandomLevels(sender, random);
+                case 6 -> sender.setSeal(room, "user:" + target.id(), random.nextInt(3) == 0);
+                case 7 -> sender.setState(room, "org.example.note", "key" + random.nextInt(8), "{}");
+                case 8, 9 ->
+                    sender.redact(room, messageIds.isEmpty() ? EventId.ZERO : selectRandom(messageIds, random));
+                default -> messageIds.add(sender.sendText(room, "text" + messageIds.size()));
+            }
+        } catch (UnauthorizedException e) {
+            assertThat(e).hasMessageNotContaining("create");
+        }
+    }
+
+    private void setRandomLevels(TestUser sender, Random random) {
+        PowerLevels current = sender.server().getRoom(room).getCurrentState().getPowerLevels();
+        TestUser target = selectRandom(actors, random);
+        String users = actors.stream()
+                .map(actor -> "'" + actor.id() + "':"
+                        + (sender.equals(creator) || actor.equals(target)
+                                ? 25 * random.nextInt(5)
+                                : current.getUserLevel(actor.id())))
+                .collect(Collectors.joining(","));
+        sender.setState(room, EventTypes.POWER_LEVELS, "", "{'users':{" + users + "}}");
+    }
+
+    private void heal() {
+        TestServer.heal(room, servers.toArray(TestServer[]::new));
+    }
+
+    private static <T> T selectRandom(List<T> values, Random random) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

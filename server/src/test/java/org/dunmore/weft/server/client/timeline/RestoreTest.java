@@ -1,0 +1,94 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.api.Test;
+
+class RestoreTest extends TwoServerRoom {
+    private final SyncClient client = new SyncClient(alice, room);
+
+    @Test
+    void restartRepeatsNothing() {
+        alice.sendText(room, "first");
+        client.catchUp();
+        alice.sendText(room, "second");
+        west.restart(west.store);
+        alice.sendText(room, "third");
+        west.restart(west.store);
+        west.restart(west.store);
+        client.catchUp();
+
+        assertThat(client.getTexts()).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void backupFromTheMiddleOfTheTokensBootResumesWhereTheBackupEnds() {
+        alice.sendText(room, "old");
+        assertRestoreSkipsNothing(west.copyStore());
+
+        assertThat(client.getTexts()).containsOnlyOnce("old");
+    }
+
+    @Test
+    void backupFromAnEarlierBootResynchronizes() {
+        MemoryStore backup = west.copyStore();
+        west.restart(west.store);
+        assertRestoreSkipsNothing(backup);
+    }
+
+    @Test
+    void wipedDiskResynchronizesWhenTheRoomReappears() {
+        alice.sendText(room, "old");
+        heal();
+        client.catchUp();
+        west.restart(new MemoryStore());
+        client.catchUp();
+        bob.sendTexts(room, "missed", 40);
+        west.restart(west.store);
+        client.catchUp();
+        heal();
+        client.catchUp();
+
+        assertClientHoldsHistory();
+    }
+
+    @Test
+    void reusedRoomNumberIsNotTakenForTheLostRoom() {
+        MemoryStore backup = west.copyStore();
+        RoomId lostRoom = creator.createRoom(alice, bob);
+        SyncClient lostRoomClient = new SyncClient(alice, lostRoom);
+        west.restart(backup);
+        creator.createRoom();
+        lostRoomClient.catchUp();
+        List<String> expected = bob.sendTexts(lostRoom, "missed", 40);
+        west.pullFrom(east, lostRoom);
+        lostRoomClient.catchUp();
+
+        assertThat(lostRoomClient.getTexts()).isEqualTo(expected);
+    }
+
+    /** The restored server writes more events than it lost, so the client's old position exists again. */
+    private void assertRestoreSkipsNothing(MemoryStore backup) {
+        creator.setState(room, "m.room.topic", "", "{'topic':'lost'}");
+        alice.sendTexts(room, "lost", 20);
+        heal();
+        client.catchUp();
+        west.restart(backup);
+        creator.sendTexts(room, "isolated", 40);
+        west.restart(west.store);
+        client.catchUp();
+        heal();
+        client.catchUp();
+        assertClientHoldsHistory();
+    }
+
+    private void assertClientHoldsHistory() {
+        assertThat(client.getTexts()).containsAll(carol.readTexts(room));
+        assertThat(client.limitedCount).isZero();
+        HistoryOrderTest.assertCausal(west.getRoom(room), TestUser.listIds(client.timeline));
+        client.assertStateIsCurrent();
+    }
+}

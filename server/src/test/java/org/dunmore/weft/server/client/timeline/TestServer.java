@@ -1,0 +1,197 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.Router;
+import org.dunmore.weft.server.storage.CommitGate;
+
+/** The rooms and the {@link TimelineApi} of one server, on the calling thread and with a manual clock. */
+final class TestServer implements TimeSource, CommitGate {
+    static final CertificateAuthority AUTHORITY = new CertificateAuthority(createKey("root"));
+
+    final String name;
+    final ServerIdentity identity;
+    final TestUserData userData = new TestUserData();
+    final List<RoomGateway.RemoteInvite> remoteInvites = new ArrayList<>();
+    long wallMillis = 1_800_000_000_000L;
+    long handOverMillis = -1;
+    int pendingEventCount;
+    Consumer<String> inviteListener;
+    KeyValueStore store;
+    RoomRegistry rooms;
+    TimelineApi api;
+    Router router;
+
+    private EmbeddedChannel channel;
+    private long monotonicMillis;
+
+    TestServer(String name) {
+        this.name = name;
+        identity = createIdentity(name);
+        restart(new MemoryStore());
+    }
+
+    static ServerIdentity createIdentity(String name) {
+        SigningKey key = createKey(name);
+        return new ServerIdentity(AUTHORITY.issue(name, key.getPublicKey(), 1), key);
+    }
+
+    static byte[] toJson(String singleQuoted) {
+        return singleQuoted.replace('\'', '"').getBytes(UTF_8);
+    }
+
+    /** Discards everything in memory and starts on {@code newStore}. */
+    void restart(KeyValueStore newStore) {
+        channel = new EmbeddedChannel();
+        start(newStore, channel.eventLoop());
+    }
+
+    void start(KeyValueStore newStore, EventLoop eventLoop) {
+        store = newStore;
+        rooms = new RoomRegistry(store, identity, () -> wallMillis++);
+        api = new TimelineApi(
+                new ServerContext(null, name, eventLoop, store, rooms, createGateway(), this, this), userData);
+        router = new Router();
+        api.addRoutes(router);
+    }
+
+    MemoryStore copyStore() {
+        return ((MemoryStore) store).copy();
+    }
+
+    /** Returns a second instance with the same key and events, which stands for a server that ignores later events. */
+    TestServer fork() {
+        TestServer fork = new TestServer(name);
+        fork.wallMillis = wallMillis;
+        fork.restart(copyStore());
+        return fork;
+    }
+
+    TestUser getUser(String localpart) {
+        return new TestUser(this, "@" + localpart + ":" + name);
+    }
+
+    Room getRoom(RoomId roomId) {
+        return rooms.findRoom(roomId);
+    }
+
+    /** Imports the events of {@code source} that this server lacks. */
+    void pullFrom(TestServer source, RoomId roomId) {
+        pullPrefix(source, roomId, source.getRoom(roomId).getLength());
+    }
+
+    void pullPrefix(TestServer source, RoomId roomId, int endPosition) {
+        Room room = rooms.openRoom(roomId);
+        int position = 0;
+        while (position < endPosition) {
+            PackBuilder.Result result = PackBuilder.buildPack(
+                    source.getRoom(roomId), position, endPosition, 500, event -> room.findPosition(event.getId()) >= 0);
+            if (result.pack() != null) {
+                importPack(roomId, result.pack());
+            }
+            position = result.endPosition();
+        }
+    }
+
+    void importPack(RoomId roomId, Pack pack) {
+        PackImport packImport = new PackImport(rooms, rooms.openRoom(roomId), pack, AUTHORITY.getTrustRoot());
+        PackImport.Resolution resolution;
+        do {
+            resolution = packImport.resolveReferences();
+        } while (resolution == PackImport.Resolution.INCOMPLETE);
+        assertThat(resolution).isEqualTo(PackImport.Resolution.COMPLETE);
+        packImport.verify();
+        packImport.commit();
+    }
+
+    /** Gives every server the events of all. */
+    static void heal(RoomId roomId, TestServer... servers) {
+        for (TestServer source : servers) {
+            for (TestServer target : servers) {
+                if (source.getRoom(roomId) != null) {
+                    target.pullFrom(source, roomId);
+                }
+            }
+        }
+    }
+
+    void advanceSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            monotonicMillis += 1000;
+            channel.advanceTimeBy(1, TimeUnit.SECONDS);
+            runTasks();
+        }
+    }
+
+    /** Runs the event loop until it has no task that is due. */
+    void runTasks() {
+        long delayNanos;
+        do {
+            delayNanos = channel.runScheduledPendingTasks();
+        } while (delayNanos >= 0 && delayNanos < 1000);
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return monotonicMillis;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return wallMillis;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitDurable() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean isStorageAvailable() {
+        return true;
+    }
+
+    private static SigningKey createKey(String name) {
+        return SigningKey.fromSeed(Sha256.hash(name.getBytes(UTF_8)));
+    }
+
+    @SuppressWarnings("unchecked")
+    private RoomGateway createGateway() {
+        return (RoomGateway) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RoomGateway.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "addInviteListener" -> inviteListener = (Consumer<String>) arguments[0];
+                    case "getInvites" -> remoteInvites;
+                    case "prepareSend" -> awaitDurable();
+                    case "getHandOverMillis" -> handOverMillis;
+                    case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+    }
+}
