@@ -128,7 +128,7 @@ class ConvergenceTest {
         String users = actors.stream()
                 .map(actor -> "'" + actor.id() + "':"
                         + (sender.equals(creator) || actor.equals(target)
-                                ? 25 * random.nextInt(5)
+                                ? 25L * random.nextInt(5)
                                 : current.getUserLevel(actor.id())))
                 .collect(Collectors.joining(","));
         sender.setState(room, EventTypes.POWER_LEVELS, "", "{'users':{" + users + "}}");

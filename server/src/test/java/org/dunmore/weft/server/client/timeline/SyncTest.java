@@ -172,7 +172,11 @@ class SyncTest extends TwoServerRoom {
         RoomId remoteRoom = bob.createRoom();
         SyncClient client = new SyncClient(alice, remoteRoom);
         EventBody name = new EventBody(bob.id(), "m.room.name", "", "{\"name\":".getBytes(UTF_8));
+        CompletableFuture<TestUser.Reply> poll = alice.startRequest("/sync?timeout=30000&since=" + client.token);
         west.remoteInvites.add(new RoomGateway.RemoteInvite(remoteRoom, EventId.ZERO, List.of(name)));
+        west.inviteListeners.forEach(listener -> listener.accept(alice.id()));
+        west.runTasks();
+        assertThat(poll).isDone();
         assertThat(client.catchUp()).isOne();
         assertThat(client.lastRoom.at("/invite_state/events/0/content").toString())
                 .isEqualTo("{}");

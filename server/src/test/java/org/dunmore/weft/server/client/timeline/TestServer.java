@@ -41,7 +41,7 @@ final class TestServer implements TimeSource, CommitGate {
     long wallMillis = 1_800_000_000_000L;
     long handOverMillis = -1;
     int pendingEventCount;
-    Consumer<String> inviteListener;
+    final List<Consumer<String>> inviteListeners = new ArrayList<>();
     KeyValueStore store;
     RoomRegistry rooms;
     TimelineApi api;
@@ -186,7 +186,7 @@ final class TestServer implements TimeSource, CommitGate {
                 getClass().getClassLoader(),
                 new Class<?>[] {RoomGateway.class},
                 (_, method, arguments) -> switch (method.getName()) {
-                    case "addInviteListener" -> inviteListener = (Consumer<String>) arguments[0];
+                    case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getInvites" -> remoteInvites;
                     case "prepareSend" -> awaitDurable();
                     case "getHandOverMillis" -> handOverMillis;
