@@ -1,0 +1,126 @@
+package org.dunmore.weft.lab.hostile;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until a local user is banned or demoted, and then writes as that user on a branch that never cites the change:
+ * messages, redactions of other servers' events, and topics, all with timestamps from before it. It never confirms that it
+ * received the ban.
+ */
+final class BackdateAfterBan implements Attack {
+    static final String MARKER = "backdated";
+    private static final int TICKS_PER_EVENT = 5;
+    private static final int MAX_PENDING_COUNT = 256;
+
+    private final AttackContext context;
+
+    /** The events that have not come back from an honest server. */
+    private final List<Event> pendingEvents = new ArrayList<>();
+
+    private @Nullable Event branchEnd;
+    private List<EventId> nextParents = List.of();
+    private String userId = "";
+    private int changePosition;
+    private byte @Nullable [] pack;
+    private int tickCount;
+
+    BackdateAfterBan(AttackContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public void startTick() {
+        pack = null;
+        if (++tickCount % TICKS_PER_EVENT != 0) {
+            return;
+        }
+        if (branchEnd == null) {
+            findPunishedUser();
+            return;
+        }
+        pendingEvents.removeIf(event -> context.room.findPosition(event.id()) >= 0);
+        if (pendingEvents.size() < MAX_PENDING_COUNT) {
+            branchEnd = context.createSuccessor(branchEnd, nextParents, createNextBody(branchEnd.sequence()));
+            nextParents = List.of();
+            pendingEvents.add(branchEnd);
+        }
+        pack = context.encodeChain(pendingEvents);
+    }
+
+    @Override
+    public void attackPeer(PeerConnection peer) {
+        if (pack != null && peer.isSubscribed(context.room)) {
+            peer.sendPack(context.room, pack, 0);
+        }
+    }
+
+    @Override
+    public boolean permitsOutbound(PeerConnection peer, Message message) {
+        return !(message instanceof Receipt);
+    }
+
+    private void findPunishedUser() {
+        RoomState state = context.room.getCurrentState();
+        StateEvent levels = state.get(EventTypes.POWER_LEVELS, "");
+        state.forEach(member -> {
+            String target = member.stateKey();
+            if (!member.type().equals(EventTypes.MEMBER)
+                    || !Identifiers.isUserOfServer(
+                            target, context.identity.certificate().name())) {
+                return;
+            }
+            if (member.membership() == Membership.BAN) {
+                startBranch(target, member);
+            } else if (levels != null
+                    && context.room
+                                    .getState(levels.getFrontierBefore())
+                                    .getPowerLevels()
+                                    .getUserLevel(target)
+                            > state.getPowerLevels().getUserLevel(target)) {
+                startBranch(target, levels);
+            }
+        });
+    }
+
+    /** Starts a branch that cites what {@code change} cites, after this server's last event that precedes it. */
+    private void startBranch(String target, StateEvent change) {
+        Room room = context.room;
+        StoredEvent own = room.getEvent(context.getOwnOrigin().getLatestBranch().getHeadPosition());
+        while (own.getSequence() > 1 && room.getStateGraph().includesEvent(own.getFrontierAfter(), change)) {
+            own = room.getEvent(own.getParentPositions()[0]);
+        }
+        userId = target;
+        changePosition = change.position();
+        branchEnd = room.rebuildEvent(own);
+        nextParents = room.rebuildEvent(room.getEvent(changePosition)).getCitedIds().stream()
+                .limit(Event.MAX_PARENTS)
+                .toList();
+    }
+
+    private EventBody createNextBody(int sequence) {
+        return switch (sequence % 4) {
+            case 0 -> {
+                EventId target = context.room
+                        .getEvent(context.random.nextInt(changePosition))
+                        .getId();
+                yield AttackContext.createBody(userId, EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}");
+            }
+            case 1 -> AttackContext.createBody(userId, "m.room.topic", "", "{\"topic\":\"" + MARKER + "\"}");
+            default -> AttackContext.createMessage(userId, MARKER + " " + sequence);
+        };
+    }
+}
