@@ -32,6 +32,7 @@ public final class SyncClients implements AutoCloseable {
     private final Map<Integer, Observer> observers = new TreeMap<>();
     private final Set<String> errors = ConcurrentHashMap.newKeySet();
     private int clientCount;
+    private volatile int pollDelayMs;
 
     public SyncClients(Accounts accounts, EventTable table, LatencyRecorder latencies, RunClock clock) {
         this.accounts = accounts;
@@ -57,6 +58,11 @@ public final class SyncClients implements AutoCloseable {
         }
         initialSyncs.forEach(CompletableFuture::join);
         clientCount = initialSyncs.size();
+    }
+
+    /** Sets the delay between a response and the client's next request. It adds to delivery latency. */
+    public void setPollDelayMs(int pollDelayMs) {
+        this.pollDelayMs = pollDelayMs;
     }
 
     public int getClientCount() {
@@ -109,10 +115,16 @@ public final class SyncClients implements AutoCloseable {
             client.withEndpoint(endpoint).syncEvents(since, LONG_POLL_MS).whenComplete((json, failure) -> {
                 if (failure == null) {
                     handleResponse(json);
-                } else if (!initialSync.completeExceptionally(failure) && !eventLoops.isShuttingDown()) {
-                    endpoint.getEventLoop().schedule(this::requestEvents, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+                } else if (!initialSync.completeExceptionally(failure)) {
+                    scheduleRequest(RETRY_DELAY_MS);
                 }
             });
+        }
+
+        void scheduleRequest(int delayMs) {
+            if (!eventLoops.isShuttingDown()) {
+                endpoint.getEventLoop().schedule(this::requestEvents, delayMs, TimeUnit.MILLISECONDS);
+            }
         }
 
         void handleResponse(byte[] json) {
@@ -127,9 +139,7 @@ public final class SyncClients implements AutoCloseable {
                 return;
             }
             initialSync.complete(null);
-            if (!eventLoops.isShuttingDown()) {
-                requestEvents();
-            }
+            scheduleRequest(pollDelayMs);
         }
 
         void recordTimeline(SyncResponse.Timeline timeline, long nowMicros) {

@@ -5,12 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
-import org.dunmore.weft.lab.matrix.MatrixClient;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The independent program that checks a run record against the promises. */
 record Checker(Path executable) {
@@ -23,22 +22,28 @@ record Checker(Path executable) {
         return new Checker(executable);
     }
 
-    /** Returns the violations in {@code runDirectory}. A checker that fails without listing any is a violation too. */
-    List<JsonNode> checkRun(Path runDirectory) throws IOException, InterruptedException {
+    /** Adds the findings on {@code runDirectory} to {@code report}. A checker that fails without listing any is a violation too. */
+    void checkRun(Path runDirectory, ObjectNode report) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(executable.toString(), runDirectory.toString())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         int exitCode = process.waitFor();
         try {
-            JsonNode violations = JsonMapper.shared().readTree(output).path("violations");
+            JsonNode result = JsonMapper.shared().readTree(output);
+            JsonNode violations = result.path("violations");
             if (violations.isArray() && violations.isEmpty() == (exitCode == 0)) {
-                return List.copyOf(violations.values());
+                report.withArrayProperty("violations").addAll(violations.values());
+                report.set("checker", ((ObjectNode) result).without("violations"));
+                return;
             }
         } catch (JacksonException _) {
             // Reported below with the output.
         }
         String message = executable + " exited with code " + exitCode + " and printed '" + output.strip() + "'";
-        return List.of(MatrixClient.createObject().put("check", "checker").put("message", message));
+        report.withArrayProperty("violations")
+                .addObject()
+                .put("check", "checker")
+                .put("message", message);
     }
 }

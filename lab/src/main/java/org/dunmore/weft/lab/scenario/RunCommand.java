@@ -88,6 +88,7 @@ final class RunCommand implements Callable<Integer> {
         Scenario scenario = readScenario();
         int syncClientsPerServer = parseSyncClients();
 
+        Checker checker = Checker.findChecker();
         Files.createDirectories(requireNonNull(reportFile.toAbsolutePath().getParent()));
         Files.deleteIfExists(reportFile);
         Path directory = Files.createTempDirectory("weft-run-");
@@ -95,7 +96,8 @@ final class RunCommand implements Callable<Integer> {
 
         ObjectNode report = runScenario(scenario, directory, syncClientsPerServer);
         if (scenario.cluster().hostIndex == 0) {
-            System.out.println("warning: only digests were compared, because checker/ does not exist yet");
+            System.out.println("checking the promises");
+            checker.checkRun(directory, report);
             JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(reportFile, report);
         }
         JsonNode violations = report.required("violations");

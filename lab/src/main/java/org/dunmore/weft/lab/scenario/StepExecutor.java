@@ -33,6 +33,9 @@ import tools.jackson.databind.JsonNode;
 final class StepExecutor {
     private static final int MAX_HEAL_JITTER_MS = 1000;
 
+    /** Without load no latency is measured, so clients read a fill in batches instead of one request a message. */
+    private static final int FILL_POLL_DELAY_MS = 50;
+
     /** The clients of a run. */
     record Clients(
             TrafficGenerator traffic,
@@ -203,7 +206,9 @@ final class StepExecutor {
     private void fillRooms(Step.Fill fill) {
         Set<Integer> servers =
                 fill.servers().stream().filter(topology::isRunning).collect(Collectors.toSet());
+        clients.syncClients.setPollDelayMs(clients.traffic.isLoadRunning() ? 0 : FILL_POLL_DELAY_MS);
         clients.traffic.fillRooms(fill.roomClass(), servers, fill.messageCount(), fill.rate());
+        clients.syncClients.setPollDelayMs(0);
     }
 
     private void applyFault(Step.ServerFault fault) throws IOException {
