@@ -2,10 +2,10 @@
 import { verify, X509Certificate } from "node:crypto";
 import { isServerName } from "./identifiers.js";
 import { ExportError } from "./report.js";
-import { importPublicKey } from "./signatures.js";
+import { importPublicKey } from "./public-key.js";
 
 /** @typedef {import("node:crypto").KeyObject} KeyObject */
-/** @typedef {{key: string, publicKey: KeyObject, name: string}} Origin */
+/** @typedef {{key: string, name: string}} Origin */
 
 const MAX_CERTIFICATE_BYTES = 1024;
 const SIGNATURE_HEADER = Buffer.from("300506032b6570034100", "hex");
@@ -74,13 +74,13 @@ export class CertificateStore {
     if (verified) return verified;
     requireValid(this.#root, "server certificate precedes the root certificate");
     const der = Buffer.from(base64, "base64");
-    const { certificate, publicKey, key } = parseCertificate(der);
+    const { certificate, key } = parseCertificate(der);
     verifyRootSignature(der, this.#root.publicKey);
     const name = certificate.subject?.match(/^CN=(.*)$/)?.[1];
     requireValid(name && isServerName(name), `subject ${certificate.subject} is not one server name`);
     const generation = Number.parseInt(certificate.serialNumber, 16);
     requireValid(generation >= 1 && generation < 2 ** 31, `generation ${generation} of ${name} is out of range`);
-    const origin = this.originsByKey.get(key) ?? { key, publicKey, name };
+    const origin = this.originsByKey.get(key) ?? { key, name };
     requireValid(origin.name === name, `one key is certified for ${origin.name} and ${name}`);
     this.originsByKey.set(key, origin);
     this.#originsByCertificate.set(base64, origin);

@@ -5,10 +5,11 @@ import { CertificateStore } from "./certificates.js";
 import { decodeEvent } from "./event-encoding.js";
 import { computeId, formatId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
+import { PossibleModeration } from "./moderation.js";
 import { Replica } from "./replica.js";
 import { ExportError } from "./report.js";
 import { Room } from "./room.js";
-import { SignatureQueue } from "./signatures.js";
+import { SignatureQueue } from "./signature-queue.js";
 
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
 /** @typedef {import("./run.js").Run} Run */
@@ -44,7 +45,7 @@ class ExportReader {
           eventId = line.event_id;
           this.#readLine(line);
         },
-        () => this.signatures.waitForQueue(),
+        () => this.signatures.waitForCapacity(),
       );
       if (this.events.length === 0) throw new ExportError("record", `${path} has no events`);
     } catch (error) {
@@ -115,7 +116,7 @@ class ExportReader {
     if (event.signature === signature) return;
     event.signature = signature;
     this.report.addCount("signatures");
-    this.signatures.addSignature(event.origin.publicKey, event.id, Buffer.from(signature, "base64"), () =>
+    this.signatures.addSignature(event.origin.key, event.id, signature, () =>
       this.#addViolation("signature", formatId(event.id), `the signature of ${event.origin.name} is invalid`),
     );
   }
@@ -158,13 +159,23 @@ function listExports(run) {
  * @param {Run} run @param {Report} report
  */
 export async function checkExports(run, report) {
-  const certificates = new CertificateStore();
   const signatures = new SignatureQueue();
+  try {
+    return await readExports(run, signatures, report);
+  } finally {
+    await signatures.finishVerification();
+  }
+}
+
+/** @param {Run} run @param {SignatureQueue} signatures @param {Report} report */
+async function readExports(run, signatures, report) {
+  const certificates = new CertificateStore();
   /** @type {Map<string, RoomEvent>} */
   const eventsById = new Map();
   const rooms = run.rooms.map(({ room_id: roomId }, index) => new Room(index, roomId, eventsById));
   /** @type {Replica[][]} */
   const replicas = [];
+  const possibleModeration = [];
   let isComplete = true;
   for (const [index, files] of listExports(run).entries()) {
     const room = rooms[index];
@@ -174,7 +185,9 @@ export async function checkExports(run, report) {
       if (await reader.readExport(path)) readers.push(reader);
       else isComplete = false;
     }
-    replicas.push(readers.map((reader) => new Replica(room, reader.server, reader.events)));
+    const possible = new PossibleModeration(room);
+    possibleModeration.push(possible);
+    replicas.push(readers.map((reader) => new Replica(room, reader.server, reader.events, possible)));
     checkForks(room, run, report);
     report.addCount("rooms");
     report.addCount("exports", readers.length);
@@ -182,7 +195,6 @@ export async function checkExports(run, report) {
     report.addCount("state_events", room.stateGraph.table.events.length - 1);
     report.addCount("state_resolutions", room.stateGraph.resolutionCount);
   }
-  await signatures.waitForQueue(0);
   report.addCount("certificates", certificates.originsByKey.size);
-  return isComplete ? { rooms, replicas, eventsById } : null;
+  return isComplete ? { rooms, replicas, eventsById, possibleModeration } : null;
 }

@@ -2,6 +2,8 @@
 import { join } from "node:path";
 import { isDeepStrictEqual } from "node:util";
 import { decodeEventList } from "./check-renderings.js";
+import { hasRedactableContent } from "./client-content.js";
+import { REDACTION } from "./event-types.js";
 import { computeDigest, formatId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
 import { isShowable } from "./room.js";
@@ -23,6 +25,9 @@ export function findFinalReplicas(run, replicas, report) {
       if (!first) report.addViolation("record", { room }, `no server of group [${group}] has an export`);
       if (!first || !run.isConverged) continue;
       for (const server of group) byServer.set(server, first);
+      report.addCount("void_events", first.moderation.voidEvents.size);
+      report.addCount("redacted_events", first.moderation.redactedBecause.size);
+      report.addCount("labeled_events", first.moderation.labeledEvents.size);
       for (const other of others.filter((replica) => !isDeepStrictEqual(replica.held, first.held))) {
         byServer.set(other.server, other);
         const message = `the export (${other.eventCount} events) differs from server ${first.server}'s (${first.eventCount})`;
@@ -54,9 +59,46 @@ function checkSummary({ report }, replica, { room, server, summary }) {
   );
 }
 
+/**
+ * Decodes a history or a state, and checks the redaction and the label of each event.
+ * @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} table
+ */
+function readFinalList(context, { moderation }, line, table) {
+  const { renderings, eventIndexes } = decodeEventList(context, table, line);
+  // A table line has the `unsigned` of its first rendering, which can come from another group.
+  const checksUnsigned = context.run.finalGroups[line.room].length === 1;
+  for (const { event, isRedacted, redactedBecause, isLabeled } of renderings) {
+    if (!event) continue;
+    /** @param {"redaction" | "label"} check @param {string} message */
+    const addViolation = (check, message) =>
+      context.report.addViolation(
+        check,
+        { room: line.room, server: line.server, event_id: formatId(event.id) },
+        message,
+      );
+    const redaction = moderation.redactedBecause.get(event);
+    const expectedBecause = redaction && formatId(redaction.id);
+    if (isRedacted !== (redaction !== undefined && hasRedactableContent(event))) {
+      addViolation(
+        "redaction",
+        redaction ? `not redacted by ${expectedBecause}` : "redacted, but no redaction has effect",
+      );
+    } else if (checksUnsigned && redactedBecause !== expectedBecause) {
+      addViolation("redaction", `redacted_because is ${redactedBecause}, expected ${expectedBecause}`);
+    }
+    if (checksUnsigned && isLabeled !== moderation.labeledEvents.has(event)) {
+      addViolation(
+        "label",
+        `concurrent_with_ban of an event by ${event.sender} is ${isLabeled}, expected ${!isLabeled}`,
+      );
+    }
+  }
+  return eventIndexes;
+}
+
 /** @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} renderings */
 function checkState(context, replica, line, renderings) {
-  const missingIds = new Set(replica.stateEvents.map((event) => event.id));
+  const missingIds = new Set(replica.stateEvents.filter((event) => event.type !== REDACTION).map((event) => event.id));
   /** @param {string} id @param {string} message */
   const addViolation = (id, message) =>
     context.report.addViolation(
@@ -64,7 +106,7 @@ function checkState(context, replica, line, renderings) {
       { room: line.room, server: line.server, event_id: formatId(id) },
       message,
     );
-  for (const index of decodeEventList(context, renderings, line).filter((index) => index >= 0)) {
+  for (const index of readFinalList(context, replica, line, renderings).filter((index) => index >= 0)) {
     const { id, type, stateKey } = replica.room.events[index];
     if (!missingIds.delete(id)) addViolation(id, `/state has this (${type}, ${stateKey}), unlike the resolved state`);
   }
@@ -73,8 +115,16 @@ function checkState(context, replica, line, renderings) {
 
 /** @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} renderings */
 function checkHistory(context, replica, line, renderings) {
-  const actual = decodeEventList(context, renderings, line);
-  const expected = replica.getHistoryOrder().filter(isShowable);
+  const { room, moderation } = replica;
+  const actual = readFinalList(context, replica, line, renderings).filter((index) => {
+    const event = room.events[index];
+    if (index < 0 || !moderation.isHidden(event)) return true;
+    const location = { room: line.room, server: line.server, event_id: formatId(event.id) };
+    if (moderation.voidEvents.has(event)) context.report.addViolation("seal", location, "/messages has a void event");
+    else context.report.addViolation("redaction", location, "/messages has a redaction without effect");
+    return false;
+  });
+  const expected = replica.getHistoryOrder().filter((event) => isShowable(event) && !moderation.isHidden(event));
   let offset = 0;
   while (offset < expected.length && actual[offset] === expected[offset].index) offset++;
   if (offset === expected.length && offset === actual.length) return;

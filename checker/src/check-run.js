@@ -12,6 +12,7 @@ import { Run } from "./run.js";
  * @property {Report} report
  * @property {import("./room.js").Room[]} rooms
  * @property {Map<string, import("./room.js").RoomEvent>} eventsById
+ * @property {import("./moderation.js").PossibleModeration[]} possibleModeration By room.
  * @property {Map<number, import("./replica.js").Replica>[]} finalReplicas By room, then server.
  */
 
@@ -33,8 +34,7 @@ async function runChecks(directory, report) {
   const run = new Run(directory);
   const exported = await checkExports(run, report);
   if (exported === null) return;
-  const { rooms, replicas, eventsById } = exported;
-  const context = { run, report, rooms, eventsById, finalReplicas: findFinalReplicas(run, replicas, report) };
+  const context = { run, report, ...exported, finalReplicas: findFinalReplicas(run, exported.replicas, report) };
   const confirmations = await checkSends(context);
   const missingLines = listRequiredLines(context);
   for (const hostDirectory of run.hostDirectories) {

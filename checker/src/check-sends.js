@@ -1,7 +1,6 @@
 // Compares what clients sent with what the exports hold.
 import { join } from "node:path";
-import { isDeepStrictEqual } from "node:util";
-import { hasContent } from "./client-content.js";
+import { isSentContent } from "./client-content.js";
 import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { formatId, parseEventId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
@@ -30,13 +29,17 @@ import { overlapsAny } from "./run.js";
 /** @param {Send} send @param {RoomEvent} event */
 function matchesSend(send, event) {
   if (send.room !== event.room.index || send.sender !== event.sender || send.type !== event.type) return false;
-  if ((send.state_key ?? null) !== event.stateKey) return false;
-  // The server adds profile fields to a member event.
-  if (send.type === MEMBER) {
-    const stored = JSON.parse(event.content ?? "{}");
-    return Object.keys(send.content).every((name) => isDeepStrictEqual(send.content[name], stored[name]));
-  }
-  return hasContent(event, send.content);
+  return (send.state_key ?? null) === event.stateKey && isSentContent(event, send.content);
+}
+
+/** Whether the event sets or lifts an automatic seal as docs/history.md allows. @param {RoomEvent} event */
+function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAfter }) {
+  if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
+  const [{ content, replaced }] = frontierAfter.events;
+  const member = room.stateGraph.getStateEvent(frontierAfter, MEMBER, stateKey.slice("user:".length));
+  const isBanned = member?.content.membership === "ban";
+  if (content.sealed !== true) return !isBanned && replaced?.content.automatic === true;
+  return content.automatic === true && isBanned && member.sender === sender;
 }
 
 /** Whether some state of the room could have refused the message. @param {Room} room @param {Send} send */
@@ -49,7 +52,6 @@ function isRefusalPossible(room, { sender, type }) {
       if (content.membership !== "join") return true;
       hasJoined = true;
     }
-    if (event.type === SEAL && sender.endsWith(stateKey.replace(/^user:|^server/, ""))) return true;
     if (event.type !== POWER_LEVELS || !rules) continue;
     if (rules.getUserLevel(content, sender) < (content.events?.[type] ?? content.events_default ?? 0)) return true;
   }
@@ -153,7 +155,7 @@ class SendChecker {
       const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
       if (matchIndex >= 0) {
         candidates.splice(matchIndex, 1);
-      } else if (event.stateKey === null || (setup?.[event.index] === 0 && event.type !== SEAL)) {
+      } else if (event.stateKey === null || (setup?.[event.index] === 0 && !isAutomaticSeal(event))) {
         const message = `${event.type} by ${event.sender} has no send of its own: ${event.content?.slice(0, 200)}`;
         report.addViolation("unsent_event", { room: room.index, event_id: formatId(event.id) }, message);
       }

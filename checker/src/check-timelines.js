@@ -2,6 +2,8 @@
 import { join } from "node:path";
 import { checkDependencies } from "./check-dependencies.js";
 import { decodeEventList } from "./check-renderings.js";
+import { hasRedactableContent } from "./client-content.js";
+import { REDACTION } from "./event-types.js";
 import { formatId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
 import { isShowable } from "./room.js";
@@ -15,9 +17,10 @@ import { isShowable } from "./room.js";
  * Checks a run of responses that must continue each other. The first response is a window on older history, so
  * only the events that descend from a delivered event are required.
  * @param {Context} context @param {Room} room @param {number} server @param {Int32Array} eventIndexes
+ * @param {number} repeatableCount This many leading events were delivered before a restore, and may be repeated.
  * @param {Uint8Array | undefined} finalEvents The events that the server held at the end, if it caught up.
  */
-function checkSegment({ report }, room, server, eventIndexes, finalEvents) {
+function checkSegment({ report, possibleModeration }, room, server, eventIndexes, repeatableCount, finalEvents) {
   const { events, citations, citationStarts } = room;
   /** @param {import("./report.js").CheckName} check @param {number} index @param {string} message */
   const addViolation = (check, index, message) =>
@@ -28,8 +31,9 @@ function checkSegment({ report }, room, server, eventIndexes, finalEvents) {
   const required = finalEvents ?? new Uint8Array(events.length);
   eventIndexes.forEach((index, offset) => {
     if (index < 0) return;
-    if (offsets[index] >= 0) addViolation("sync_duplicate", index, "/sync delivered the event twice");
-    else offsets[index] = offset;
+    if (offsets[index] < 0) offsets[index] = offset;
+    else if (offsets[index] >= repeatableCount)
+      addViolation("sync_duplicate", index, "/sync delivered the event twice");
     if (!finalEvents) room.markCausalPast(index, required);
   });
 
@@ -42,12 +46,32 @@ function checkSegment({ report }, room, server, eventIndexes, finalEvents) {
     }
     if (offsets[index] < 0) {
       latestOffsets[index] = latest;
-      if (latest >= 0 && required[index] === 1 && isShowable(events[index])) {
+      const isRequired = latest >= 0 && required[index] === 1 && isShowable(events[index]);
+      if (isRequired && !possibleModeration[room.index].mayBeHidden(events[index])) {
         addViolation("sync_gap", index, `/sync skipped this ${events[index].type} by ${events[index].sender}`);
       }
     } else if (latest > offsets[index]) {
       const dependencyId = formatId(events[eventIndexes[latest]].id);
       addViolation("sync_order", index, `/sync delivered the event before its dependency ${dependencyId}`);
+    }
+  }
+}
+
+/**
+ * A client that received an event that is now void or redacted must have received a redaction of it afterwards.
+ * @param {Context} context @param {import("./replica.js").Replica} replica @param {number} server
+ * @param {import("./check-renderings.js").Rendering[]} renderings
+ */
+function checkRemovals({ report }, { room, moderation }, server, renderings) {
+  if (moderation.voidEvents.size + moderation.redactedBecause.size === 0) return;
+  const redactedLater = new Set();
+  for (const { event, redactionTarget, isRedacted } of renderings.toReversed()) {
+    if (redactionTarget) redactedLater.add(redactionTarget);
+    if (!event || isRedacted || redactedLater.has(event)) continue;
+    const isVoid = moderation.voidEvents.has(event) && event.stateKey === null && event.type !== REDACTION;
+    if (isVoid || (moderation.redactedBecause.has(event) && hasRedactableContent(event))) {
+      const location = { room: room.index, server, event_id: formatId(event.id) };
+      report.addViolation(isVoid ? "seal" : "redaction", location, "/sync delivered the event, but no redaction of it");
     }
   }
 }
@@ -71,7 +95,7 @@ function findSegmentStarts({ run, report }, { room, server, gaps, progress }, ev
     if (reason === "initial" || followsDiskLoss) {
       starts.push(offset);
       lastStartMs = timeMs;
-    } else if (reason === "limited" && offset > 0) {
+    } else if (reason === "limited" && offset !== starts.at(-1)) {
       report.addViolation("sync_gap", { room, server }, `an incremental response at ${timeMs} ms is limited`);
     }
   }
@@ -80,28 +104,36 @@ function findSegmentStarts({ run, report }, { room, server, gaps, progress }, ev
 
 /**
  * @param {Context} context @param {string} hostDirectory
- * @param {import("./check-renderings.js").Rendering[]} renderings
+ * @param {import("./check-renderings.js").Rendering[]} table
  * @param {Map<number, import("./check-sends.js").Confirmation[]>[]} confirmations
  * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
  */
-export async function checkTimelines(context, hostDirectory, renderings, confirmations, missingLines) {
+export async function checkTimelines(context, hostDirectory, table, confirmations, missingLines) {
   await readJsonLines(join(hostDirectory, "timelines.jsonl.gz"), (/** @type {Timeline} */ timeline) => {
     const { server, progress } = timeline;
     const room = context.rooms[timeline.room];
-    const eventIndexes = decodeEventList(context, renderings, timeline);
+    const { renderings, eventIndexes } = decodeEventList(context, table, timeline);
     if (eventIndexes.length > 0) missingLines.delete(`timelines ${room.index} ${server}`);
+
+    /** @type {import("./check-dependencies.js").Observation[]} */
+    const deliveries = [];
+    /** The greatest offset at which a disk loss can have happened. */
+    let lossOffset = 0;
+    progress.forEach(([timeMs, count], index) => {
+      const [previousMs, previousCount] = progress[index - 1] ?? [-Infinity, 0];
+      if (context.run.servers[server].diskLosses.some(({ endMs }) => previousMs < endMs && endMs <= timeMs)) {
+        lossOffset = count;
+      } else deliveries.push({ timeMs, eventIndexes: eventIndexes.subarray(previousCount, count) });
+    });
+    checkDependencies(context, room, server, confirmations[room.index].get(server) ?? [], deliveries);
+
     const starts = findSegmentStarts(context, timeline, eventIndexes);
     starts.forEach((start, segment) => {
       const end = starts.at(segment + 1);
-      const finalEvents = end === undefined ? context.finalReplicas[room.index].get(server)?.held : undefined;
-      checkSegment(context, room, server, eventIndexes.subarray(start, end), finalEvents);
+      const replica = end === undefined ? context.finalReplicas[room.index].get(server) : undefined;
+      checkSegment(context, room, server, eventIndexes.subarray(start, end), lossOffset - start, replica?.held);
+      if (replica) checkRemovals(context, replica, server, renderings.slice(start));
     });
-    const deliveries = progress.map(([timeMs, count], index) => {
-      // Events of an earlier segment may have been lost with a disk since the previous progress entry.
-      const start = Math.max(progress[index - 1]?.[1] ?? 0, ...starts.filter((offset) => offset < count));
-      return { timeMs, eventIndexes: eventIndexes.subarray(start, count) };
-    });
-    checkDependencies(context, room, server, confirmations[room.index].get(server) ?? [], deliveries);
     context.report.addCount("timelines");
     context.report.addCount("deliveries", eventIndexes.length);
   });

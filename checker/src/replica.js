@@ -1,5 +1,6 @@
 // One server's copy of a room, as its export shows it, and the tips, state and order that follow from it.
 import { compareEvents } from "./identifiers.js";
+import { CurrentModeration } from "./moderation.js";
 import { sortTopologically } from "./topological-sort.js";
 
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
@@ -8,8 +9,12 @@ export class Replica {
   /** @type {RoomEvent[] | undefined} */
   #historyOrder;
 
-  /** @param {import("./room.js").Room} room With all its exports loaded. @param {number} server @param {RoomEvent[]} events */
-  constructor(room, server, events) {
+  /**
+   * @param {import("./room.js").Room} room With all its exports loaded.
+   * @param {number} server @param {RoomEvent[]} events
+   * @param {import("./moderation.js").PossibleModeration} possibleModeration
+   */
+  constructor(room, server, events, possibleModeration) {
     this.room = room;
     this.server = server;
     this.eventCount = events.length;
@@ -24,6 +29,8 @@ export class Replica {
     const { stateGraph } = room;
     this.frontier = stateGraph.mergeFrontiers(this.tips.map((tip) => tip.frontierAfter));
     this.stateEvents = stateGraph.table.listEvents(stateGraph.getState(this.frontier));
+    /** @type {CurrentModeration} */
+    this.moderation = new CurrentModeration(this, possibleModeration);
   }
 
   /** The held events, always taking the ready event with the least timestamp and ID. */

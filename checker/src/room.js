@@ -1,6 +1,6 @@
 // The union of a room's exports: a verified event graph with the checker's own verdicts.
 import { isUtf8 } from "node:buffer";
-import { CREATE, MEMBER } from "./event-types.js";
+import { CREATE, MEMBER, REDACTION } from "./event-types.js";
 import { formatId, getServerName, isUserId, ZERO_ID } from "./identifiers.js";
 import { ExportError } from "./report.js";
 import { hasEmptyKey } from "./state.js";
@@ -33,7 +33,7 @@ function requireWellFormed(condition, message) {
 
 /** Whether a client may ever see the event. @param {RoomEvent} event */
 export function isShowable(event) {
-  return event.isAccepted && event.sender !== "";
+  return event.isAccepted && event.sender !== "" && (event.type !== REDACTION || event.stateKey === null);
 }
 
 export class Room {
@@ -79,6 +79,35 @@ export class Room {
       }
     }
     return marks;
+  }
+
+  /**
+   * For each anchor, returns those of its candidates that are not in its past. One pass serves 32 anchors.
+   * @template {{id: string}} T
+   * @param {T[]} anchors @param {(anchor: T) => RoomEvent[]} getCandidates
+   */
+  findOutsidePasts(anchors, getCandidates) {
+    const { citations, citationStarts } = this;
+    /** @type {Map<T, RoomEvent[]>} */
+    const results = new Map();
+    for (let start = 0; start < anchors.length; start += 32) {
+      const batch = anchors.slice(start, start + 32);
+      const masks = new Int32Array(this.events.length);
+      batch.forEach(({ id }, bit) => (masks[/** @type {RoomEvent} */ (this.eventsById.get(id)).index] |= 1 << bit));
+      for (let index = masks.length - 1; index > 0; index--) {
+        if (masks[index] === 0) continue;
+        for (let offset = citationStarts[index]; offset < citationStarts[index + 1]; offset++) {
+          masks[citations[offset]] |= masks[index];
+        }
+      }
+      batch.forEach((anchor, bit) => {
+        results.set(
+          anchor,
+          getCandidates(anchor).filter(({ index }) => (masks[index] & (1 << bit)) === 0),
+        );
+      });
+    }
+    return results;
   }
 
   /**

@@ -23,6 +23,8 @@ export class StateEvent {
   /** The events that have this one as an auth event, by ascending ordinal. @type {StateEvent[]} */
   authChildren = [];
   stateAfter = EMPTY_STATE;
+  /** The event with the same key in the state before. @type {StateEvent | undefined} */
+  replaced;
 
   /**
    * @param {StateFields} fields
@@ -112,6 +114,7 @@ export class StateEventTable {
     }
     const authEvents = [...authKeys].flatMap((authKey) => this.getEvent(stateBefore, authKey) ?? []);
     const event = new StateEvent(fields, this.events.length, keyIndex, authEvents);
+    event.replaced = this.getEvent(stateBefore, keyIndex);
     this.events.push(event);
     for (const authEvent of authEvents) authEvent.authChildren.push(event);
     event.stateAfter = this.updateState(stateBefore, new Map([[keyIndex, event.ordinal]]));

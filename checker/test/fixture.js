@@ -139,7 +139,11 @@ export class RoomBuilder {
   }
 }
 
+/** The creator must be `@creator:s0`. */
 export function renderEvent({ eventId, sender, type, stateKey, content, timestamp }, overrides = {}) {
+  if (type === "m.room.create") content = { ...content, creator: sender };
+  if (type === "m.room.power_levels") content = { ...content, users: { ...content.users, "@creator:s0": 100 } };
+  if (type === "m.room.redaction") overrides = { redacts: content.redacts, ...overrides };
   return { event_id: eventId, sender, type, state_key: stateKey, content, origin_server_ts: timestamp, ...overrides };
 }
 

@@ -1,0 +1,149 @@
+// Seals, redactions and ban labels, as docs/history.md defines them.
+import { getContent } from "./client-content.js";
+import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
+import { getServerName, parseEventId } from "./identifiers.js";
+
+/** @typedef {import("./room.js").Room} Room */
+/** @typedef {import("./room.js").RoomEvent} RoomEvent */
+/** @typedef {import("./state.js").StateEvent} StateEvent */
+
+/** The state keys of the seals that name `sender`. @param {string} sender */
+function listSealKeys(sender) {
+  return [`user:${sender}`, `server:${getServerName(sender)}`];
+}
+
+/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
+function hasRedactLevel(room, levelsEvent, userId) {
+  const levels = levelsEvent?.content;
+  return (room.stateGraph.rules?.getUserLevel(levels, userId) ?? 0) >= (levels?.redact ?? 50);
+}
+
+/** @param {RoomEvent} first @param {RoomEvent} second */
+function haveSameServer(first, second) {
+  return first.origin.name === second.origin.name;
+}
+
+/** What moderation can have done at some time on some server. It bounds what /sync may deliver and omit. */
+export class PossibleModeration {
+  /** The redactions that take effect in some current state, and their targets. @type {Map<RoomEvent, RoomEvent>} */
+  redactions = new Map();
+  /** For each event, the redactions and seals that can remove it. @type {Map<RoomEvent, {id: string, sender: string, timestamp: number}[]>} */
+  removals = new Map();
+  /** The events of each sender, and of each seal's target. @type {Map<string, RoomEvent[]>} */
+  eventsBySealKey = new Map();
+  /** For each seal with `sealed: true`, its target's events outside its past. @type {Map<StateEvent, RoomEvent[]>} */
+  sealedEvents;
+  /** @type {Set<RoomEvent>} */
+  voidableEvents;
+  /** @type {Set<string>} */
+  bannedUsers = new Set();
+
+  /** @param {Room} room */
+  constructor(room) {
+    const stateEvents = room.stateGraph.table.events.slice(1);
+    const seals = stateEvents.filter((event) => event.type === SEAL && event.content.sealed === true);
+    for (const { type, stateKey, content } of stateEvents) {
+      if (type === MEMBER && content.membership === "ban") this.bannedUsers.add(stateKey);
+    }
+    for (const seal of seals) this.eventsBySealKey.set(seal.stateKey, []);
+    for (const userId of this.bannedUsers) this.eventsBySealKey.set(`user:${userId}`, []);
+    for (const event of room.events.filter(({ isAccepted, sender }) => isAccepted && sender !== "")) {
+      for (const key of listSealKeys(event.sender)) this.eventsBySealKey.get(key)?.push(event);
+      if (event.type === REDACTION && event.stateKey === null) this.#addRedaction(event);
+    }
+    this.sealedEvents = room.findOutsidePasts(seals, (seal) => this.eventsBySealKey.get(seal.stateKey) ?? []);
+    this.voidableEvents = new Set([...this.sealedEvents.values()].flat());
+    for (const [seal, events] of this.sealedEvents) for (const event of events) this.#addRemoval(event, seal);
+  }
+
+  /** Conditions 1 and 3.1. @param {RoomEvent} redaction */
+  #addRedaction(redaction) {
+    const { room, sender, frontierAfter } = redaction;
+    const target = room.eventsById.get(parseEventId(getContent(redaction).redacts));
+    if (target?.room !== room || !target.isAccepted || target.sender === "") return;
+    const levelsEvent = room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
+    if (!haveSameServer(redaction, target) && !hasRedactLevel(room, levelsEvent, sender)) return;
+    this.redactions.set(redaction, target);
+    this.#addRemoval(target, redaction);
+  }
+
+  /** @param {RoomEvent} target @param {RoomEvent | StateEvent} cause */
+  #addRemoval(target, cause) {
+    if (!this.removals.get(target)?.push(cause)) this.removals.set(target, [cause]);
+  }
+
+  /** Whether some current state hides the event. @param {RoomEvent} event */
+  mayBeHidden(event) {
+    return event.type === REDACTION || this.voidableEvents.has(event);
+  }
+}
+
+/**
+ * Conditions 3.2 and 3.3: the departure and the demotion in whose past the user's redactions must be.
+ * @param {import("./replica.js").Replica} replica @param {string} userId
+ * @returns {(StateEvent | undefined)[]} An entry is undefined if it is required but does not exist.
+ */
+function listPowerRemovals({ room, frontier }, userId) {
+  const removals = [];
+  let member = room.stateGraph.getStateEvent(frontier, MEMBER, userId);
+  if (member?.content.membership !== "join") {
+    while (member && member.replaced?.content.membership !== "join") member = member.replaced;
+    removals.push(member);
+  }
+  let levels = room.stateGraph.getStateEvent(frontier, POWER_LEVELS, "");
+  if (!hasRedactLevel(room, levels, userId)) {
+    while (levels && !hasRedactLevel(room, levels.replaced, userId)) levels = levels.replaced;
+    removals.push(levels);
+  }
+  return removals;
+}
+
+/** The effect of moderation in one replica's current state. */
+export class CurrentModeration {
+  /** For each redacted event, its `redacted_because`. @type {Map<RoomEvent, RoomEvent>} */
+  redactedBecause = new Map();
+
+  /** @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible */
+  constructor(replica, possible) {
+    const { room, stateEvents } = replica;
+    this.voidEvents = new Set(stateEvents.flatMap((event) => possible.sealedEvents.get(event) ?? []));
+    const bans = stateEvents.filter((event) => event.type === MEMBER && event.content.membership === "ban");
+    const concurrent = room.findOutsidePasts(bans, (ban) => possible.eventsBySealKey.get(`user:${ban.stateKey}`) ?? []);
+    this.labeledEvents = new Set([...concurrent.values()].flat());
+    this.effectiveRedactions = this.#findEffectiveRedactions(replica, possible);
+    for (const [redaction, target] of possible.redactions) {
+      if (!this.effectiveRedactions.has(redaction)) continue;
+      const least = this.redactedBecause.get(target);
+      if (!least || (redaction.sequence - least.sequence || (redaction.id < least.id ? -1 : 1)) < 0) {
+        this.redactedBecause.set(target, redaction);
+      }
+    }
+  }
+
+  /** @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible */
+  #findEffectiveRedactions(replica, possible) {
+    /** @type {Set<RoomEvent>} */
+    const effective = new Set();
+    /** @type {Map<StateEvent, RoomEvent[]>} */
+    const redactionsByRemoval = new Map();
+    for (const [redaction, target] of possible.redactions) {
+      if (!replica.held[redaction.index] || !replica.held[target.index] || this.voidEvents.has(redaction)) continue;
+      effective.add(redaction);
+      for (const removal of haveSameServer(redaction, target) ? [] : listPowerRemovals(replica, redaction.sender)) {
+        if (!removal) effective.delete(redaction);
+        else if (!redactionsByRemoval.get(removal)?.push(redaction)) redactionsByRemoval.set(removal, [redaction]);
+      }
+    }
+    const late = replica.room.findOutsidePasts(
+      [...redactionsByRemoval.keys()],
+      (key) => redactionsByRemoval.get(key) ?? [],
+    );
+    for (const redaction of [...late.values()].flat()) effective.delete(redaction);
+    return effective;
+  }
+
+  /** Whether moderation hides an accepted event. @param {RoomEvent} event */
+  isHidden(event) {
+    return this.voidEvents.has(event) || (event.type === REDACTION && !this.effectiveRedactions.has(event));
+  }
+}
