@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const PASSWORD = "correct horse";
-export const TIMEOUT_MILLIS = 90_000;
+export const TIMEOUT_MILLIS = 60_000;
 
 const ROOT_DIRECTORY = join(import.meta.dirname, "../..");
 const SCREENSHOT_DIRECTORY = join(ROOT_DIRECTORY, "build/screenshots");

@@ -116,7 +116,7 @@ test("a split shows who is unreachable and who holds a message, and a heal shows
   const lateAfter = sleep(LATE_DELAY_MILLIS);
   await sendText(amal, "Is the east road open?");
   await findMessage(amal, "east road").getByText("Saved; held by 2 of 3 servers").waitFor();
-  await amal.getByText("1 of 3 servers unreachable, the first since").waitFor();
+  await amal.getByText("1 of 3 servers unreachable since").waitFor();
   await saveScreenshot(amal, "split");
   await clickButton(amal, "Network");
   await amal.locator("#unreachable-list li", { hasText: cluster.servers[2].name }).getByText("since").waitFor();
@@ -158,6 +158,7 @@ test("messages written while the server is down survive a closed page and are se
 });
 
 test("a long catch-up keeps the page small, counts unread messages and can be paged back", async () => {
+  await amal.getByLabel("Message").fill("unfinished");
   await clickButton(amal, "All rooms");
   cluster.runCommand("cut", "0-1", "2");
   for (let index = 1; index <= 400; index++) await cy.sendText(roomId, `report ${index}.`);
@@ -168,8 +169,10 @@ test("a long catch-up keeps the page small, counts unread messages and can be pa
   await amal.locator("#room-list .count").waitFor();
   await amal.getByRole("button", { name: "Water distribution" }).click();
   await findMessage(amal, "report 400.").waitFor();
+  assert.equal(await amal.getByLabel("Message").inputValue(), "unfinished");
   await clickButton(amal, "Show older messages");
   await findMessage(amal, "report 320.").waitFor();
+  assert.ok((await findMessage(amal, "report 351.").boundingBox()).y < PHONE.viewport.height, "the page jumped");
   await amal.locator("#room-list .count").waitFor({ state: "detached" });
 });
 
@@ -200,7 +203,7 @@ test("hostile text stays text and stays inside its message", async () => {
     formatted_body: MARKUP,
   });
 
-  await amal.locator("#timeline .text").getByText(MARKUP, { exact: true }).waitFor();
+  await amal.locator("#timeline .text").getByText(MARKUP, { exact: true }).scrollIntoViewIfNeeded();
   await saveScreenshot(amal, "hostile");
   assert.equal(await amal.locator("body img, body script").count(), 0);
   assert.equal(await amal.evaluate(() => window.isCompromised), undefined);

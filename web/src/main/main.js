@@ -1,6 +1,6 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath, replaceSession, session } from "./api.js";
-import { addClickAction, addSubmitAction, getElement, showText } from "./dom.js";
+import { addClickAction, addSubmitAction, getElement, showText, updateList } from "./dom.js";
 import { showLogin } from "./login.js";
 import { Outbox } from "./outbox.js";
 import { addRoomListActions, getSelectedRoomId, leaveRoom, renderRoomList, selectRoom } from "./room-list.js";
@@ -97,12 +97,19 @@ class Application {
     });
   }
 
+  /** @param {Room | undefined} room */
+  #switchRoom(room) {
+    const draft = /** @type {HTMLTextAreaElement} */ (getElement("draft"));
+    if (this.#roomView) this.#roomView.room.draftText = draft.value;
+    draft.value = room?.draftText ?? "";
+    updateList("timeline", []);
+    this.#roomView = room && new RoomView(room, this.#outbox, () => this.#requestRender());
+  }
+
   #renderPage() {
     const selectedRoom = this.#rooms.get(getSelectedRoomId());
     const room = selectedRoom?.isInvite ? undefined : selectedRoom;
-    if (room !== this.#roomView?.room) {
-      this.#roomView = room && new RoomView(room, this.#outbox, () => this.#requestRender());
-    }
+    if (room !== this.#roomView?.room) this.#switchRoom(room);
     getElement("application").classList.toggle("room-open", room !== undefined);
     getElement("room").hidden = room === undefined;
     getElement("no-room").hidden = room !== undefined;

@@ -34,7 +34,10 @@ export class NetworkView {
     const servers = formatCount(serverCount, "server");
     const summary = unreachable.length > 0 ? `${unreachable.length} of ${servers} unreachable` : "";
     const earliest = Math.min(...unreachable.map((entry) => entry.since_ts));
-    showText("unreachable-summary", summary && `${summary}, the first since ${formatTime(earliest)}`);
+    showText(
+      "unreachable-summary",
+      summary && `${summary}${unreachable.length > 1 ? ", the first" : ""} since ${formatTime(earliest)}`,
+    );
     showText(
       "network-heading",
       summary || (serverCount > 0 ? `This room has ${servers}. None is known to be unreachable.` : ""),

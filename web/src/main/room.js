@@ -9,6 +9,7 @@ export class Room {
   /** @type {Map<string, Map<string, MatrixEvent>>} */
   #eventsByType = new Map();
   unreadCount = 0;
+  draftText = "";
 
   /**
    * @param {string} id
