@@ -45,7 +45,7 @@ public final class Ed25519 {
             ORDER_8_Y,
             FIELD_PRIME.subtract(ORDER_8_Y));
 
-    private static final Provider PROVIDER = loadProvider();
+    static final Provider PROVIDER = loadProvider();
     private static final Cache<ServerKey, Optional<PublicKey>> DECODED_KEYS = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_KEYS)
             .executor(Runnable::run)

@@ -11,10 +11,11 @@ public final class Sha256 {
 
     public Sha256() {
         try {
-            // The JDK implementation is a compiler intrinsic; a native provider costs a JNI call for each hash.
-            digest = MessageDigest.getInstance("SHA-256", java.security.Security.getProvider("SUN"));
+            // The JDK's own SHA-256 uses the processor's instructions only under the C2 compiler, which servers
+            // disable.
+            digest = MessageDigest.getInstance("SHA-256", Ed25519.PROVIDER);
         } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the JDK has no SHA-256", e);
+            throw new IllegalStateException("the provider has no SHA-256", e);
         }
     }
 

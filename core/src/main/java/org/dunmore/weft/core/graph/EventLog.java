@@ -2,20 +2,19 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one room by position. Only the last segment and a shared cache are in the heap.
  *
- * <p>Each flush stores the new rows as one value, keyed by their first position, and no value spans two segments. A
- * live event therefore costs one small write, and a bulk pack one write for each segment.
+ * <p>A full segment is one compressed value. Until then each append stores its rows under the index of the first of them
+ * in the segment. The next segment overwrites those keys, so they need no deletion and rarely outlive the memtable.
  */
 final class EventLog {
     private static final Compression COMPRESSION = new Compression(1, 4096);
@@ -24,23 +23,32 @@ final class EventLog {
     private final int roomNumber;
     private final SizedCache<Segment> cache;
     private final RowWriter rowWriter = new RowWriter();
-    private Segment tail;
+    private Segment tail = new Segment(256);
     private int length;
     private int flushedLength;
     private int flushedTailBytes;
+
+    // Consecutive reads mostly hit one segment.
+    private @Nullable Segment lastReadSegment;
+    private int lastReadStart;
 
     EventLog(KeyValueStore store, int roomNumber, SizedCache<Segment> cache) {
         this.store = store;
         this.roomNumber = roomNumber;
         this.cache = cache;
-        store.scanBackward(Table.ROWS.createKey(roomNumber), Table.ROWS.createKey(roomNumber + 1), (key, _) -> {
-            length = new ByteReader(key, key.length - Integer.BYTES, key.length).readInt();
+        store.scanBackward(Table.SEGMENTS.createKey(roomNumber), Table.SEGMENTS.createKey(roomNumber + 1), (key, _) -> {
+            length = new ByteReader(key, key.length - Integer.BYTES, key.length).readInt() + Segment.ROW_COUNT;
             return false;
         });
-        int tailStart = length - length % Segment.ROW_COUNT;
-        Segment lastSegment = loadSegment(tailStart);
-        length = tailStart + lastSegment.rowCount;
-        tail = lastSegment.rowCount == Segment.ROW_COUNT ? new Segment(256) : lastSegment;
+        int tailStart = length;
+        store.scanPrefix(Table.TAIL_ROWS.createKey(roomNumber), (_, value) -> {
+            ByteReader reader = new ByteReader(value);
+            if (reader.readVarint() == length) {
+                tail.appendRows(reader.readBytes(reader.getRemaining()));
+                length = tailStart + tail.rowCount;
+            }
+            return true;
+        });
         flushedLength = length;
         flushedTailBytes = tail.data.size();
     }
@@ -51,7 +59,7 @@ final class EventLog {
 
     StoredEvent getEvent(int position) {
         Objects.checkIndex(position, length);
-        int rowIndex = position % Segment.ROW_COUNT;
+        int rowIndex = position & (Segment.ROW_COUNT - 1);
         Segment segment = position >= length - tail.rowCount ? tail : getSealedSegment(position - rowIndex);
         return new StoredEvent(this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], position);
     }
@@ -66,41 +74,45 @@ final class EventLog {
             store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), content);
         }
         tail.appendRow(rowWriter.encodeRow(row, length++, branch, cutPoint));
-        if (cutPoint || tail.rowCount == Segment.ROW_COUNT) {
-            flushRows();
+        if (tail.rowCount == Segment.ROW_COUNT) {
+            sealTail();
+        } else if (cutPoint) {
+            flushTail();
         }
     }
 
-    private void flushRows() {
-        ByteWriter value = new ByteWriter();
-        COMPRESSION.writeBlock(tail.data.getBuffer(), flushedTailBytes, tail.data.size() - flushedTailBytes, value);
-        store.put(Table.ROWS.createKey(roomNumber, flushedLength), value.toByteArray());
-        if (tail.rowCount == Segment.ROW_COUNT) {
-            cache.put(roomNumber, length - Segment.ROW_COUNT, tail);
-            tail = new Segment(tail.data.size() + tail.data.size() / 8);
-        }
+    private void flushTail() {
+        int byteCount = tail.data.size() - flushedTailBytes;
+        ByteWriter value = new ByteWriter(byteCount + 10).writeVarint(flushedLength);
+        value.writeBytes(tail.data.getBuffer(), flushedTailBytes, byteCount);
+        store.put(Table.TAIL_ROWS.createKey(roomNumber, flushedLength % Segment.ROW_COUNT), value.toByteArray());
         flushedLength = length;
         flushedTailBytes = tail.data.size();
     }
 
-    private Segment getSealedSegment(int startPosition) {
-        Segment segment = cache.get(roomNumber, startPosition);
-        if (segment == null) {
-            segment = loadSegment(startPosition);
-            cache.put(roomNumber, startPosition, segment);
-        }
-        return segment;
+    private void sealTail() {
+        ByteWriter value = new ByteWriter();
+        COMPRESSION.writeBlock(tail.data.getBuffer(), 0, tail.data.size(), value);
+        store.put(Table.SEGMENTS.createKey(roomNumber, length - Segment.ROW_COUNT), value.toByteArray());
+        cache.put(roomNumber, length - Segment.ROW_COUNT, tail);
+        tail = new Segment(tail.data.size() + tail.data.size() / 8);
+        flushedLength = length;
+        flushedTailBytes = 0;
     }
 
-    private Segment loadSegment(int startPosition) {
-        List<byte[]> blocks = new ArrayList<>();
-        store.scan(
-                Table.ROWS.createKey(roomNumber, startPosition),
-                Table.ROWS.createKey(roomNumber, startPosition + Segment.ROW_COUNT),
-                (_, value) -> blocks.add(Compression.readBlock(new ByteReader(value), Integer.MAX_VALUE)));
-        Segment segment =
-                new Segment(blocks.stream().mapToInt(block -> block.length).sum());
-        blocks.forEach(segment::appendRows);
+    private Segment getSealedSegment(int startPosition) {
+        Segment segment = lastReadStart == startPosition ? lastReadSegment : null;
+        if (segment == null) {
+            segment = cache.get(roomNumber, startPosition);
+        }
+        if (segment == null) {
+            byte[] value = requireNonNull(store.get(Table.SEGMENTS.createKey(roomNumber, startPosition)));
+            segment = new Segment(0);
+            segment.appendRows(Compression.readBlock(new ByteReader(value), Integer.MAX_VALUE));
+            cache.put(roomNumber, startPosition, segment);
+        }
+        lastReadSegment = segment;
+        lastReadStart = startPosition;
         return segment;
     }
 }

@@ -10,8 +10,9 @@ public enum Table {
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),
-    ROWS(0x11),
+    SEGMENTS(0x11),
     LARGE_CONTENT(0x12),
+    TAIL_ROWS(0x13),
     ORIGINS(0x14),
     ID_INDEX(0x15),
     BRANCH_INDEX(0x16),

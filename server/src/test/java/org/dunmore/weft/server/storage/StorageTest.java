@@ -70,7 +70,7 @@ class StorageTest {
             CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
             for (int index = 0; index < 300; index++) {
                 int number = index;
-                byte[] key = Table.ROWS.createKey(number);
+                byte[] key = Table.TAIL_ROWS.createKey(number);
                 last = fixture.runOnLoop(() -> {
                     // Every hundredth value exceeds the limit on pending bytes.
                     fixture.committer.getStore().put(key, new byte[number % 100 == 50 ? 9 << 20 : 10]);

@@ -16,7 +16,7 @@ public final class StoredRows {
             List<Database.Write> writes = new ArrayList<>();
             new OverlayStore(database)
                     .scanPrefix(
-                            Table.ROWS.createKey(),
+                            Table.TAIL_ROWS.createKey(),
                             (key, value) -> writes.add(new Database.Write(
                                     key,
                                     new String(value, StandardCharsets.ISO_8859_1)
