@@ -44,6 +44,9 @@ export function authorizeRoot({ room_version: version = "12", additional_creator
 
 /** The rules for the events after an accepted root. */
 export class AuthorizationRules {
+  /** Results of rule 10, by new content, then old content. Resolutions repeat them. @type {Map<Content, Map<Content | undefined, boolean>>} */
+  #powerLevelsResults = new Map();
+
   /** @param {string} rootSender @param {Content} rootContent */
   constructor(rootSender, rootContent) {
     this.rootSender = rootSender;
@@ -71,8 +74,13 @@ export class AuthorizationRules {
     const defaultLevel = stateKey === null ? (levels?.events_default ?? 0) : (levels?.state_default ?? 50);
     if (senderLevel < (getEntry(levels?.events, type) ?? defaultLevel)) return false; // 8
     if (stateKey?.startsWith("@") && stateKey !== sender) return false; // 9
-    if (type === POWER_LEVELS && stateKey === "") return this.#authorizePowerLevels(event, senderLevel, levels); // 10
-    return true;
+    if (type !== POWER_LEVELS || stateKey !== "") return true;
+    const results = this.#powerLevelsResults.get(event.content) ?? new Map();
+    if (!results.has(levels)) {
+      results.set(levels, this.#authorizePowerLevels(event, senderLevel, levels)); // 10
+      this.#powerLevelsResults.set(event.content, results);
+    }
+    return results.get(levels);
   }
 
   /** @param {Candidate} event @param {StateLookup} lookup */

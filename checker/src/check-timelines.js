@@ -17,10 +17,10 @@ import { isShowable } from "./room.js";
  * Checks a run of responses that must continue each other. The first response is a window on older history, so
  * only the events that descend from a delivered event are required.
  * @param {Context} context @param {Room} room @param {number} server @param {Int32Array} eventIndexes
- * @param {number} repeatableCount This many leading events were delivered before a restore, and may be repeated.
+ * @param {number[]} lossRange The offsets between which the server lost its disk. Earlier events may then be repeated.
  * @param {Uint8Array | undefined} finalEvents The events that the server held at the end, if it caught up.
  */
-function checkSegment({ report, possibleModeration }, room, server, eventIndexes, repeatableCount, finalEvents) {
+function checkSegment({ report, possibleModeration }, room, server, eventIndexes, lossRange, finalEvents) {
   const { events, citations, citationStarts } = room;
   /** @param {import("./report.js").CheckName} check @param {number} index @param {string} message */
   const addViolation = (check, index, message) =>
@@ -32,8 +32,9 @@ function checkSegment({ report, possibleModeration }, room, server, eventIndexes
   eventIndexes.forEach((index, offset) => {
     if (index < 0) return;
     if (offsets[index] < 0) offsets[index] = offset;
-    else if (offsets[index] >= repeatableCount)
+    else if (!(lossRange[0] > 0 && offset >= lossRange[0] && offsets[index] < lossRange[1])) {
       addViolation("sync_duplicate", index, "/sync delivered the event twice");
+    }
     if (!finalEvents) room.markCausalPast(index, required);
   });
 
@@ -117,12 +118,11 @@ export async function checkTimelines(context, hostDirectory, table, confirmation
 
     /** @type {import("./check-dependencies.js").Observation[]} */
     const deliveries = [];
-    /** The greatest offset at which a disk loss can have happened. */
-    let lossOffset = 0;
+    let lossRange = [0, 0];
     progress.forEach(([timeMs, count], index) => {
       const [previousMs, previousCount] = progress[index - 1] ?? [-Infinity, 0];
       if (context.run.servers[server].diskLosses.some(({ endMs }) => previousMs < endMs && endMs <= timeMs)) {
-        lossOffset = count;
+        lossRange = [previousCount, count];
       } else deliveries.push({ timeMs, eventIndexes: eventIndexes.subarray(previousCount, count) });
     });
     checkDependencies(context, room, server, confirmations[room.index].get(server) ?? [], deliveries);
@@ -131,7 +131,8 @@ export async function checkTimelines(context, hostDirectory, table, confirmation
     starts.forEach((start, segment) => {
       const end = starts.at(segment + 1);
       const replica = end === undefined ? context.finalReplicas[room.index].get(server) : undefined;
-      checkSegment(context, room, server, eventIndexes.subarray(start, end), lossOffset - start, replica?.held);
+      const segmentLossRange = lossRange.map((offset) => offset - start);
+      checkSegment(context, room, server, eventIndexes.subarray(start, end), segmentLossRange, replica?.held);
       if (replica) checkRemovals(context, replica, server, renderings.slice(start));
     });
     context.report.addCount("timelines");

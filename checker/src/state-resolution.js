@@ -9,22 +9,43 @@ import { sortTopologically } from "./topological-sort.js";
 /** @typedef {import("./state.js").StateEventTable} StateEventTable */
 /** @typedef {import("./authorization.js").AuthorizationRules} AuthorizationRules */
 
+/** A set of state events. Indexing by ordinal is several times faster than hashing. */
+class EventSet {
+  /** @type {StateEvent[]} */
+  events = [];
+
+  /** @param {StateEventTable} table @param {StateEvent[]} events */
+  constructor(table, events = []) {
+    this.flags = new Uint8Array(table.events.length);
+    for (const event of events) this.addEvent(event);
+  }
+
+  /** @param {StateEvent} event */
+  hasEvent(event) {
+    return this.flags[event.ordinal] === 1;
+  }
+
+  /** @param {StateEvent} event */
+  addEvent(event) {
+    if (!this.hasEvent(event)) this.events.push(event);
+    this.flags[event.ordinal] = 1;
+  }
+}
+
 /** A key or an auth chain differs among the states exactly if it differs between two consecutive ones. */
 function findDifferences(/** @type {StateEventTable} */ table, /** @type {State[]} */ states) {
   /** @type {Set<number>} */
   const conflictedKeys = new Set();
-  /** @type {Set<StateEvent>} */
-  const conflictedEvents = new Set();
-  /** @type {Set<StateEvent>} */
-  const authDifference = new Set();
+  const conflictedEvents = new EventSet(table);
+  const authDifference = new EventSet(table);
   for (let index = 1; index < states.length; index++) {
     visitDifferences(states[index - 1].entries, states[index].entries, (keyIndex, first, second) => {
       conflictedKeys.add(keyIndex);
-      if (first !== 0) conflictedEvents.add(table.events[first]);
-      if (second !== 0) conflictedEvents.add(table.events[second]);
+      if (first !== 0) conflictedEvents.addEvent(table.events[first]);
+      if (second !== 0) conflictedEvents.addEvent(table.events[second]);
     });
     visitDifferences(states[index - 1].referenceCounts, states[index].referenceCounts, (ordinal, first, second) => {
-      if (first === 0 || second === 0) authDifference.add(table.events[ordinal]);
+      if (first === 0 || second === 0) authDifference.addEvent(table.events[ordinal]);
     });
   }
   return { conflictedKeys, conflictedEvents, authDifference };
@@ -33,23 +54,21 @@ function findDifferences(/** @type {StateEventTable} */ table, /** @type {State[
 /**
  * Returns `sources` and the events on the paths of auth events from a source to a target. The search runs
  * forward from the targets first, because an event's auth chain is usually far larger than its descendants.
- * @param {Iterable<StateEvent>} sources @param {Iterable<StateEvent>} targets
+ * @param {StateEventTable} table @param {StateEvent[]} sources @param {StateEvent[]} targets
  * @param {(event: StateEvent) => boolean} isInAnyAuthChain
  */
-function findAuthPaths(sources, targets, isInAnyAuthChain) {
-  const pathEvents = new Set(sources);
-  let maxOrdinal = 0;
-  for (const source of pathEvents) maxOrdinal = Math.max(maxOrdinal, source.ordinal);
-  const descendants = new Set(targets);
-  for (const event of descendants) {
+function findAuthPaths(table, sources, targets, isInAnyAuthChain) {
+  const maxOrdinal = sources.reduce((maximum, source) => Math.max(maximum, source.ordinal), 0);
+  const descendants = new EventSet(table, targets);
+  for (const event of descendants.events) {
     for (const child of event.authChildren) {
       if (child.ordinal >= maxOrdinal) break;
-      // A child without children is on no path, except as a source.
-      if (child.authChildren.length > 0 && isInAnyAuthChain(child)) descendants.add(child);
+      if (!descendants.hasEvent(child) && isInAnyAuthChain(child)) descendants.addEvent(child);
     }
   }
-  for (const event of pathEvents) {
-    for (const authEvent of event.authEvents) if (descendants.has(authEvent)) pathEvents.add(authEvent);
+  const pathEvents = new EventSet(table, sources);
+  for (const event of pathEvents.events) {
+    for (const authEvent of event.authEvents) if (descendants.hasEvent(authEvent)) pathEvents.addEvent(authEvent);
   }
   return pathEvents;
 }
@@ -96,9 +115,10 @@ export function resolveStates(table, rules, states) {
   const base = states[states.length - 1];
   const { conflictedKeys, conflictedEvents, authDifference } = findDifferences(table, states);
   /** @param {StateEvent} event */
-  const isInAnyAuthChain = (event) => getValue(base.referenceCounts, event.ordinal) > 0 || authDifference.has(event);
-  const fullSet = findAuthPaths(conflictedEvents, conflictedEvents, isInAnyAuthChain);
-  for (const event of authDifference) fullSet.add(event);
+  const isInAnyAuthChain = (event) =>
+    getValue(base.referenceCounts, event.ordinal) > 0 || authDifference.hasEvent(event);
+  const fullSet = findAuthPaths(table, conflictedEvents.events, conflictedEvents.events, isInAnyAuthChain);
+  for (const event of authDifference.events) fullSet.addEvent(event);
 
   /** @type {Map<number, StateEvent>} */
   const partialState = new Map();
@@ -111,14 +131,15 @@ export function resolveStates(table, rules, states) {
     if (isAuthorized) partialState.set(event.keyIndex, event);
   }
 
-  const events = [...fullSet];
+  const { events } = fullSet;
   const powerClosure = findAuthPaths(
+    table,
     events.filter((event) => event.isPowerEvent),
     events.filter((event) => !event.isPowerEvent),
     isInAnyAuthChain,
   ); // 1
-  const powerEvents = events.filter((event) => powerClosure.has(event));
-  const otherEvents = events.filter((event) => !powerClosure.has(event));
+  const powerEvents = events.filter((event) => powerClosure.hasEvent(event));
+  const otherEvents = events.filter((event) => !powerClosure.hasEvent(event));
   sortByPower(powerEvents, rules).forEach(replayEvent);
   sortByMainline(otherEvents, partialState.get(table.getKeyIndex(POWER_LEVELS, ""))).forEach(replayEvent);
 

@@ -20,7 +20,7 @@ export function hasEmptyKey(event, type) {
 }
 
 export class StateEvent {
-  /** The events that have this one as an auth event, by ascending ordinal. @type {StateEvent[]} */
+  /** The events that have this one as an auth event and can be auth events themselves, by ascending ordinal. @type {StateEvent[]} */
   authChildren = [];
   stateAfter = EMPTY_STATE;
   /** The event with the same key in the state before. @type {StateEvent | undefined} */
@@ -116,7 +116,9 @@ export class StateEventTable {
     const event = new StateEvent(fields, this.events.length, keyIndex, authEvents);
     event.replaced = this.getEvent(stateBefore, keyIndex);
     this.events.push(event);
-    for (const authEvent of authEvents) authEvent.authChildren.push(event);
+    if ([MEMBER, POWER_LEVELS, JOIN_RULES, SEAL].includes(type)) {
+      for (const authEvent of authEvents) authEvent.authChildren.push(event);
+    }
     event.stateAfter = this.updateState(stateBefore, new Map([[keyIndex, event.ordinal]]));
     return event;
   }

@@ -133,6 +133,10 @@ testRecord("a server replays the room after a restore", [], ({ record, delivered
   addSteps(record, 1, 7000, ["kill", "snapshot_disk", "restore_disk", "start"]);
   delivered.push(...record.histories[1].events);
 });
+testRecord("a server continues from the end of its snapshot", [], ({ record, delivered }) => {
+  addSteps(record, 1, 7000, ["kill", "snapshot_disk", "restore_disk", "start"]);
+  delivered.push(...delivered.slice(-3));
+});
 testRecord("the replay after a restore skips an event", ["sync_gap"], ({ record, delivered }) => {
   addSteps(record, 1, 7000, ["kill", "snapshot_disk", "restore_disk", "start"]);
   delivered.push(...record.histories[1].events.toSpliced(1, 1));

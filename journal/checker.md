@@ -1,0 +1,47 @@
+# The independent checker
+
+## Problem
+
+The checker must compute every verdict and the final state by itself, for rooms of 400,000 events with thousands of
+concurrent state changes and thousands of forks, and compare hundreds of timelines with the graph. It was written from the
+documents alone. All times below are single runs on a 32-core machine at a load average of 40 to 50, so they are rough.
+
+## State resolution
+
+A literal transcription of permissions.md copies every state and walks whole auth chains. It is kept as
+`test/reference-state.js`, and a seeded test compares the two on 150 random forked histories. The checker itself uses:
+
+- Persistent tries for states, so a conflict is a trie difference. With n inputs it compares consecutive pairs, not all pairs.
+- A second trie in each state with reference counts of its auth chain, so the auth difference is a trie difference too.
+- A persistent bit set for ancestry among state events. Vector clocks were rejected on paper: 10,000 forks need 10,000 columns.
+- A forward search from the conflicted events for the conflicted subgraph. A backward search from a new event to an old join
+  would cross the whole mainline.
+
+The first version took 86 s under the profiler on 100,000 events with 15% state changes (3,034 resolutions). Hash sets in the
+subgraph search took 16.5 s, and repeated comparisons of power levels about 18 s. Flags indexed by ordinal, with topics and other
+leaves left out of the search, cut the first to 3.9 s. Memoizing rule 10 cut the second to about 3 s. The total is now 29 s.
+
+## Signatures
+
+I guessed that `crypto.verify` with a callback would cost the main thread about 10 µs. The profile of a `faults` record showed
+6.4 s for 30,461 calls, 210 µs each. Batches of 2,048 on worker threads took that record from 11.6 s to 7.8 s.
+
+## Timelines
+
+Order and gaps take one pass over the citations for each timeline: each event carries the greatest offset that it depends on.
+No ancestry queries are needed. The first window needs no special case, since only descendants of delivered events are required.
+Seals, bans and demotions need "is E in the past of X" for many X; one backward pass with a bit mask answers 32 of them.
+
+## Wrong guesses
+
+- I expected `limited: true` after a restore. The server replays the room from its create event instead, as history.md now says,
+  and the first run reported 286 duplicates and 12 order violations that were the checker's fault.
+- The record has one progress entry a second. The entry after a restart also covers events from before the kill, which a restored
+  server has forgotten. That gave 6 false `missing_dependency` violations. Such an entry is now skipped.
+- I first defined set-up as the state events that follow no send. A test showed that this excused a refused state change made
+  directly after set-up. Set-up is now the causal past of the first confirmed event.
+
+## Result
+
+The server and the checker agreed on every verdict, state digest, history order and ban label of `smoke`, `faults` (4,411 state
+events, 1,116 labels) and `heal-pair` (77,230 labels).
