@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.dunmore.weft.lab.cluster.ServerEndpoint;
 import org.dunmore.weft.lab.load.EventTable;
 import org.dunmore.weft.lab.load.RecordFile;
@@ -30,11 +31,14 @@ final class RunAudit {
     private static final int PAGE_EVENT_COUNT = 1000;
     private static final int MAX_CONCURRENT_READS = 16;
 
+    record Replica(int room, int server) {}
+
     private record Read(int room, int server, boolean includesHistory, boolean includesExport) {}
 
     private final RunContext context;
     private final EventTable table;
     private final Path directory;
+    private final Collection<Replica> absentReplicas = new ConcurrentLinkedQueue<>();
 
     RunAudit(RunContext context, EventTable table, Path directory) {
         this.context = context;
@@ -54,6 +58,7 @@ final class RunAudit {
                 try {
                     Optional<JsonNode> summary = context.admin().findSummary(server, roomId);
                     if (summary.isEmpty()) {
+                        absentReplicas.add(new Replica(read.room, read.server));
                         return;
                     }
                     summaries.writeRecord(Map.of("server", read.server, "room", read.room, "summary", summary.get()));
@@ -75,6 +80,19 @@ final class RunAudit {
             });
         }
         return List.copyOf(problems);
+    }
+
+    /** Returns {@code roomGroups} without the groups whose servers all lost the room with their disks. Every host must call it. */
+    List<List<List<Integer>>> removeLostGroups(List<List<List<Integer>>> roomGroups, Set<Integer> replacedDisks)
+            throws IOException {
+        Set<Replica> absent = Set.copyOf(context.hosts().gatherElements(absentReplicas, Replica[].class));
+        return IntStream.range(0, roomGroups.size())
+                .mapToObj(room -> roomGroups.get(room).stream()
+                        .filter(group -> !group.stream()
+                                .allMatch(server ->
+                                        replacedDisks.contains(server) && absent.contains(new Replica(room, server))))
+                        .toList())
+                .toList();
     }
 
     /** Histories come from a group's first, last and middle server, which are usually on different sides of a cut. */

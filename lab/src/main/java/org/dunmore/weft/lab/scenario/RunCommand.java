@@ -123,7 +123,7 @@ final class RunCommand implements Callable<Integer> {
         ClusterSpec spec = scenario.cluster();
         if (hosts.isEmpty() ? hostIndex != -1 : hostIndex < 0 || hostIndex >= hosts.size()) {
             throw new IllegalArgumentException(
-                    "--hosts and --host-index go together, and the index must be below " + hosts.size());
+                    "--hosts needs --host-index, an index into its list, and --host-index needs --hosts");
         }
         if (hosts.size() > spec.serverCount) {
             throw new IllegalArgumentException(

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
+import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.RoomClass;
 import org.dunmore.weft.lab.load.TextGenerator;
@@ -28,17 +29,7 @@ final class ScenarioParser {
     private static final int MAX_SECONDS = 1_000_000_000;
     private static final int MAX_ZIPF_EXPONENT = 10;
     private static final double DEFAULT_FILL_RATE = 2000;
-    private static final List<String> BEHAVIORS = List.of(
-            "missing_parents",
-            "fork_flood",
-            "state_fork_flood",
-            "forge",
-            "replay",
-            "withhold",
-            "trickle",
-            "false_summary",
-            "backdate_after_ban",
-            "request_flood");
+    private static final List<String> BEHAVIORS = listNames(Behavior.values());
     private static final List<String> STEP_NAMES = Stream.concat(
                     Stream.of("load", "wait", "cut", "block", "heal", "fill", "await_convergence"),
                     listNames(Step.Action.values()).stream())
@@ -49,6 +40,7 @@ final class ScenarioParser {
     private final ClusterSpec cluster = new ClusterSpec();
     private final Map<String, RoomClass> roomClasses = new LinkedHashMap<>();
     private final Set<Integer> snapshotServers = new HashSet<>();
+    private final Set<Integer> killedServers = new HashSet<>();
 
     private ScenarioParser(JsonNode source) {
         root = new JsonField("", source)
@@ -245,10 +237,19 @@ final class ScenarioParser {
 
     private Step readServerFault(Step.Action action, JsonField step) {
         Set<Integer> servers = step.getField("servers").getServers(serverCount);
-        if (action == Step.Action.SNAPSHOT_DISK) {
-            snapshotServers.addAll(servers);
-        } else if (action == Step.Action.RESTORE_DISK && !snapshotServers.containsAll(servers)) {
-            throw step.getField("servers").createError("servers that an earlier snapshot_disk step names");
+        switch (action) {
+            case KILL -> killedServers.addAll(servers);
+            case START -> killedServers.removeAll(servers);
+            case SNAPSHOT_DISK -> snapshotServers.addAll(servers);
+            case RESTORE_DISK, WIPE_DISK -> {
+                if (action == Step.Action.RESTORE_DISK && !snapshotServers.containsAll(servers)) {
+                    throw step.getField("servers").createError("servers that an earlier snapshot_disk step names");
+                }
+                if (!killedServers.containsAll(servers)) {
+                    throw step.getField("servers").createError("servers that an earlier step has killed");
+                }
+            }
+            case PAUSE, RESUME -> {}
         }
         return new Step.ServerFault(action, servers);
     }

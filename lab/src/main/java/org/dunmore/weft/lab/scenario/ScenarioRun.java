@@ -55,6 +55,7 @@ final class ScenarioRun {
         StepExecutor executor;
         RunReport.HostTotals totals;
         double setupSeconds;
+        List<List<List<Integer>>> finalGroups;
         try (RecordFile sends = new RecordFile(hostDirectory, "sends");
                 RecordFile events = new RecordFile(hostDirectory, "events")) {
             EventTable table = new EventTable(
@@ -81,8 +82,10 @@ final class ScenarioRun {
                         syncClients.getClientCount(),
                         context.hosts().getClockErrorMicros());
                 context.printProgress("reading the rooms back");
-                problems.addAll(new RunAudit(context, table, hostDirectory)
-                        .recordRooms(context.findRoomGroups(executor.getTopology())));
+                RunAudit audit = new RunAudit(context, table, hostDirectory);
+                List<List<List<Integer>>> roomGroups = context.findRoomGroups(executor.getTopology());
+                problems.addAll(audit.recordRooms(roomGroups));
+                finalGroups = audit.removeLostGroups(roomGroups, executor.getReplacedDisks());
             }
             problems.addAll(syncClients.getErrors());
             try (RecordFile timelines = new RecordFile(hostDirectory, "timelines")) {
@@ -96,7 +99,7 @@ final class ScenarioRun {
                 "crash", context.hosts().gatherElements(context.cluster().describeCrashes(), String[].class));
         report.addViolations("read", context.hosts().gatherElements(problems, String[].class));
         ObjectNode json = report.gatherReport(totals, latencies, setupSeconds);
-        writeRunFile(executor, json.required("clock_error_ms"));
+        writeRunFile(executor, finalGroups, json.required("clock_error_ms"));
         return json;
     }
 
@@ -109,7 +112,7 @@ final class ScenarioRun {
         return new UsageMeter.Usage(usage.cpuSeconds(), peaks, usage.hostCpuPercent(), usage.runnerCpuSeconds());
     }
 
-    private void writeRunFile(StepExecutor executor, JsonNode clockErrorMs) {
+    private void writeRunFile(StepExecutor executor, List<List<List<Integer>>> finalGroups, JsonNode clockErrorMs) {
         Accounts accounts = context.accounts();
         ClusterSpec spec = context.scenario().cluster();
         ObjectNode run = MatrixClient.createObject()
@@ -118,7 +121,7 @@ final class ScenarioRun {
                 .set("clock_error_ms", clockErrorMs)
                 .set("scenario", context.scenario().source())
                 .putPOJO("steps", executor.getStepRecords())
-                .putPOJO("final_groups", context.findRoomGroups(executor.getTopology()));
+                .putPOJO("final_groups", finalGroups);
         ArrayNode servers = run.putArray("servers");
         for (ServerEndpoint server : context.cluster().getServers()) {
             servers.addObject()

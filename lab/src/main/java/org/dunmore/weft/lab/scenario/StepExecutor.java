@@ -77,6 +77,10 @@ final class StepExecutor {
         return topology;
     }
 
+    Set<Integer> getReplacedDisks() {
+        return replacedDisks;
+    }
+
     List<JsonNode> getStepRecords() {
         return stepRecords;
     }

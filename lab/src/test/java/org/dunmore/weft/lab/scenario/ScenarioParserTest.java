@@ -25,7 +25,7 @@ class ScenarioParserTest {
              "hostile": [{"server": 1, "behavior": "forge"}], "clock_skew_s": {"2": -60},
              "steps": [{"do": "cut", "groups": ["0", "1,3"], "one_way": true}, {"do": "block", "pairs": [["0", "2-3"]]},
                        {"do": "fill", "room": "r", "servers": "0", "events": 5}, {"do": "heal"},
-                       {"do": "wipe_disk", "servers": "2"}]}""";
+                       {"do": "kill", "servers": "2"}, {"do": "wipe_disk", "servers": "2"}]}""";
 
     @Test
     void readsStepsAndDefaults() {
@@ -36,6 +36,7 @@ class ScenarioParserTest {
                         new Step.Block(List.of(List.of(Set.of(0), Set.of(2, 3)))),
                         new Step.Fill("r", Set.of(0), 5, 2000),
                         new Step.Heal(),
+                        new Step.ServerFault(Step.Action.KILL, Set.of(2)),
                         new Step.ServerFault(Step.Action.WIPE_DISK, Set.of(2)));
         assertThat(scenario.cluster().labelSites).isTrue();
         assertThat(scenario.cluster().clockSkewSeconds).isEqualTo(Map.of(2, -60L));
@@ -60,7 +61,8 @@ class ScenarioParserTest {
             "room": "r"      | "room": "x"         | field 'steps[2].room'
             "heal"           | "heal", "after": 1  | field 'steps[3].after' is unknown
             "heal"           | "mend"              | field 'steps[3].do'
-            "wipe_disk"      | "restore_disk"      | field 'steps[4].servers'
+            "wipe_disk"      | "restore_disk"      | field 'steps[5].servers'
+            "kill"           | "pause"             | field 'steps[5].servers'
             """)
     void errorNamesTheField(String original, String replacement, String expectedMessage) {
         assertThatThrownBy(() -> ScenarioParser.parseScenario(SCENARIO.replace(original, replacement)))
