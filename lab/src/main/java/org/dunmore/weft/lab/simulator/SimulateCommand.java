@@ -1,5 +1,10 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.util.Arrays;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -81,7 +86,10 @@ public final class SimulateCommand implements Callable<Integer> {
             simulation.addFrameListener((source, target, frame) ->
                     simulation.trace(() -> source + " > " + target + " " + describeFrame(frame)));
         }
-        runSeed(seed, run).ifPresent(failure -> failure.printStackTrace(System.out));
+        runSeed(seed, run).ifPresent(failure -> {
+simulation.getServers().stream().filter(SimulatedServer::isRunning).forEach(server -> traceLogs(simulation, server));
+failure.printStackTrace(System.out);
+});
     }
 
     private void runSeeds(String range) {
@@ -129,7 +137,20 @@ public final class SimulateCommand implements Callable<Integer> {
         System.out.println("FAILED ./weft simulate --seed " + seed + ": " + failure);
     }
 
-    private static String describeFrame(byte[] frame) {
+    private static void traceLogs(Simulation simulation, SimulatedServer server) {
+server.getNode().getSuspensions().forEach(suspension -> simulation.trace(() -> server + " " + suspension));
+for (Room room : server.getNode().getRooms().getRooms()) {
+for (int position = 0; position < room.getLength(); position++) {
+StoredEvent event = room.getEvent(position);
+EventBody body = event.getBody();
+simulation.trace(() -> String.format(Locale.ROOT, "%s %.6s [%d] %.6s %s#%d cites %s%s %s %s", server, room.getId(), event.getPosition(), event.getId(),
+room.getOrigin(event).getCertificate().name(), event.getSequence(), Arrays.toString(event.getParentPositions()), event.getSignature() == null ? "" : " signed", body.type(),
+body.isState() ? body.stateKey() + " " + new String(body.content(), UTF_8) : ""));
+}
+}
+}
+
+private static String describeFrame(byte[] frame) {
         try {
             return MessageCodec.decode(frame).toString();
         } catch (MalformedDataException e) {
