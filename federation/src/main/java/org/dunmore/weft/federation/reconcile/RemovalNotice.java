@@ -48,10 +48,7 @@ final class RemovalNotice {
 
     /** Examines each announcement of a peer that is not joined once, as soon as this server holds its tips. */
     void update(Connection connection) {
-        if (replica.isMember(serverName)) {
-            position = -1;
-            return;
-        }
+        if (replica.isMember(serverName)) { position = -1; return; }
         while (!connection.isThrottled() && selectTips() && checkedLength != room.getLength()) {
             checkedLength = room.getLength();
             int[] tipPositions = tips.stream()
@@ -81,7 +78,7 @@ final class RemovalNotice {
         long cost =
                 room.getWorkCount() - startWorkCount + room.getCurrentState().size();
         if (removalPosition >= 0) {
-            cost += room.getLength() / 5;
+            cost += room.getLength() / 4;
             EventSet held = EventSet.computeCausalPast(room, tipPositions);
             if (EventSet.computeCausalPast(room, removalPosition).isProvableTo(held)) {
                 position = removalPosition;

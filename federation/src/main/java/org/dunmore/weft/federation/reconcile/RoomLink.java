@@ -84,7 +84,7 @@ public final class RoomLink {
     private @Nullable Consumer<@Nullable Status> joinCallback;
     private String joiningUser = "";
     private boolean grafted;
-    private long lastNewEventMillis;
+    private long lastActiveMillis;
     private boolean needsHeads;
     private boolean awaitsHeads;
     private Set<ServerKey> doubtedOrigins = Set.of();
@@ -234,10 +234,15 @@ public final class RoomLink {
     void graft(long now) {
         grafted = true;
         lastGraftMillis = now;
-        lastNewEventMillis = now;
+        lastActiveMillis = now;
     }
 
-    /** Drops the stream and whatever is in flight. A link that is still wanted subscribes again after a delay. */
+    /** Keeps a graft from ending as idle before its overdue tips have led to an exchange of heads. */
+void extendGraft(long now) {
+lastActiveMillis = now;
+}
+
+/** Drops the stream and whatever is in flight. A link that is still wanted subscribes again after a delay. */
     void restartStream() {
         cancelInbound();
         grafted = false;
@@ -287,7 +292,7 @@ public final class RoomLink {
         }
         int newCount = packImport.getNewCount();
         if (newCount > 0) {
-            lastNewEventMillis = replica.getNow();
+            lastActiveMillis = replica.getNow();
             fruitlessCount = 0;
         }
         duplicateScore = Math.max(0, duplicateScore + eventCount - 3 * newCount);
@@ -399,7 +404,7 @@ public final class RoomLink {
     private long updateSubscription(Connection current, long now) {
         if (grafted && inbound != null && !inbound.expectsMore() && !inbound.hasWork()) {
             long maxMillis = replica.getDissemination().getMaxGraftMillis();
-            grafted = now - lastNewEventMillis < GRAFT_IDLE_MILLIS && now - lastGraftMillis < maxMillis;
+            grafted = now - lastActiveMillis < GRAFT_IDLE_MILLIS && now - lastGraftMillis < maxMillis;
         }
         if (isSuspended()) {
             return budget.getSuspendedUntil();
