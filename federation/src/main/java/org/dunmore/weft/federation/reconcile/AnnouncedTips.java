@@ -15,7 +15,8 @@ final class AnnouncedTips {
     private final ArrayDeque<EventId> awaitedTips = new ArrayDeque<>();
     private long awaitedSinceMillis;
     private List<EventId> newerTips = List.of();
-    private long newerSinceMillis;
+    private List<EventId> newerOffer = List.of();
+private long newerSinceMillis;
     private int checkedLength = -1;
 
     AnnouncedTips(Room room) {
@@ -28,7 +29,14 @@ final class AnnouncedTips {
         newerSinceMillis = now;
     }
 
-    void clear() {
+    /** Replaces the last offer. It does not replace an announcement, which the peer will not repeat. */
+void addOffer(EventId eventId, long now) {
+newerSinceMillis = newerTips.isEmpty() ? now : newerSinceMillis;
+newerOffer = List.of(eventId);
+}
+
+void clear() {
+newerOffer = List.of();
         awaitedTips.clear();
         newerTips = List.of();
     }
@@ -40,10 +48,11 @@ final class AnnouncedTips {
     long getMissingSinceMillis(long checkBeforeMillis, Connection connection) {
         while (true) {
             if (awaitedTips.isEmpty()) {
-                if (newerTips.isEmpty()) {
-                    return Scheduler.NEVER;
+                if (newerTips.isEmpty() && newerOffer.isEmpty()) { return Scheduler.NEVER;
                 }
-                awaitedTips.addAll(newerTips);
+                awaitedTips.addAll(newerOffer);
+awaitedTips.addAll(newerTips);
+newerOffer = List.of();
                 awaitedSinceMillis = newerSinceMillis;
                 newerTips = List.of();
                 checkedLength = -1;

@@ -326,7 +326,7 @@ lastActiveMillis = now;
                 announcedTips.add(announce.tips(), replica.getNow());
                 removalNotice.recordTips(announce.tips());
             }
-            case Offer offer -> announcedTips.add(List.of(offer.eventId()), replica.getNow());
+            case Offer offer -> announcedTips.addOffer(offer.eventId(), replica.getNow());
             case Presence presence -> {
                 receivedPresence = new HashSet<>(presence.memberHashes());
                 replica.wakeSoon();
