@@ -1,12 +1,7 @@
 package org.dunmore.weft.core.graph;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.state.StateEvent;
 
 /** Finds what a server lacks that believes itself joined, although a room's current state has none of its users. */
 public final class Removals {
@@ -42,7 +37,7 @@ public final class Removals {
         if (positions.contains(explicitPosition)) {
             return explicitPosition;
         }
-        
+
         // The server is joined after the first joinedCount events, and not after the first removedCount.
         int joinedCount = 0;
         int removedCount = positions.size();
@@ -57,12 +52,15 @@ public final class Removals {
         return positions.get(joinedCount);
     }
 
-private List<Integer> listUnknownStatePositions(EventSet known) {
-return IntStream.range(known.findFirstGapBound(), room.getLength()).filter(position -> {
-StoredEvent event = room.getEvent(position);
-return event.isState() && event.isAccepted() && !known.contains(event);
-}).boxed().toList();
-}
+    private List<Integer> listUnknownStatePositions(EventSet known) {
+        return IntStream.range(known.findFirstGapBound(), room.getLength())
+                .filter(position -> {
+                    StoredEvent event = room.getEvent(position);
+                    return event.isState() && event.isAccepted() && !known.contains(event);
+                })
+                .boxed()
+                .toList();
+    }
 
     private boolean isJoinedAfter(List<Integer> positions) {
         int[] frontiers = IntStream.concat(

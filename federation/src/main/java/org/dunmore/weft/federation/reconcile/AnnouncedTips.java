@@ -16,7 +16,7 @@ final class AnnouncedTips {
     private long awaitedSinceMillis;
     private List<EventId> newerTips = List.of();
     private List<EventId> newerOffer = List.of();
-private long newerSinceMillis;
+    private long newerSinceMillis;
     private int checkedLength = -1;
 
     AnnouncedTips(Room room) {
@@ -30,13 +30,13 @@ private long newerSinceMillis;
     }
 
     /** Replaces the last offer. It does not replace an announcement, which the peer will not repeat. */
-void addOffer(EventId eventId, long now) {
-newerSinceMillis = newerTips.isEmpty() ? now : newerSinceMillis;
-newerOffer = List.of(eventId);
-}
+    void addOffer(EventId eventId, long now) {
+        newerSinceMillis = newerTips.isEmpty() ? now : newerSinceMillis;
+        newerOffer = List.of(eventId);
+    }
 
-void clear() {
-newerOffer = List.of();
+    void clear() {
+        newerOffer = List.of();
         awaitedTips.clear();
         newerTips = List.of();
     }
@@ -48,11 +48,12 @@ newerOffer = List.of();
     long getMissingSinceMillis(long checkBeforeMillis, Connection connection) {
         while (true) {
             if (awaitedTips.isEmpty()) {
-                if (newerTips.isEmpty() && newerOffer.isEmpty()) { return Scheduler.NEVER;
+                if (newerTips.isEmpty() && newerOffer.isEmpty()) {
+                    return Scheduler.NEVER;
                 }
                 awaitedTips.addAll(newerOffer);
-awaitedTips.addAll(newerTips);
-newerOffer = List.of();
+                awaitedTips.addAll(newerTips);
+                newerOffer = List.of();
                 awaitedSinceMillis = newerSinceMillis;
                 newerTips = List.of();
                 checkedLength = -1;

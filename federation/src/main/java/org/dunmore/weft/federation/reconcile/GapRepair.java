@@ -81,7 +81,7 @@ final class GapRepair {
     }
 
     private void checkOwnStream(RoomLink link, long missingSince, long now) {
-link.extendGraft(now);
+        link.extendGraft(now);
         if (now - Math.max(missingSince, link.getIdleSinceMillis()) > 2 * getStallMillis(link)) {
             link.resynchronize("announced events that it did not deliver");
             if (link.isSuspended()) {

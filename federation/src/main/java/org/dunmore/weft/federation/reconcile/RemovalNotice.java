@@ -48,7 +48,10 @@ final class RemovalNotice {
 
     /** Examines each announcement of a peer that is not joined once, as soon as this server holds its tips. */
     void update(Connection connection) {
-        if (replica.isMember(serverName)) { position = -1; return; }
+        if (replica.isMember(serverName)) {
+            position = -1;
+            return;
+        }
         while (!connection.isThrottled() && selectTips() && checkedLength != room.getLength()) {
             checkedLength = room.getLength();
             int[] tipPositions = tips.stream()

@@ -238,11 +238,11 @@ public final class RoomLink {
     }
 
     /** Keeps a graft from ending as idle before its overdue tips have led to an exchange of heads. */
-void extendGraft(long now) {
-lastActiveMillis = now;
-}
+    void extendGraft(long now) {
+        lastActiveMillis = now;
+    }
 
-/** Drops the stream and whatever is in flight. A link that is still wanted subscribes again after a delay. */
+    /** Drops the stream and whatever is in flight. A link that is still wanted subscribes again after a delay. */
     void restartStream() {
         cancelInbound();
         grafted = false;

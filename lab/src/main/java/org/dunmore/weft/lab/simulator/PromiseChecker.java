@@ -21,7 +21,7 @@ import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewDependencies;
 
-/** Checks the safety promises on honest servers: at every append, at every start, and on demand. */
+/** Checks the safety promises: at every append, at every start, and on demand. */
 final class PromiseChecker {
     private record Confirmation(RoomId roomId, EventId eventId) {}
 
@@ -52,9 +52,6 @@ final class PromiseChecker {
     void watchProcess(ServerProcess process) {
         SimulatedServer server = process.getServer();
         serversByName.put(server.getName(), server);
-        if (!server.isHonest()) {
-            return;
-        }
         for (Confirmation confirmation : confirmations.getOrDefault(server, List.of())) {
             require(server.hasEvent(confirmation.roomId, confirmation.eventId), "P1: %s lost %s", server, confirmation);
         }
@@ -104,7 +101,7 @@ final class PromiseChecker {
         confirmations.remove(server);
     }
 
-    /** Returns whether a second honest server has ever stored the event. */
+    /** Returns whether a second server has ever stored the event. */
     boolean isReplicated(EventId eventId) {
         return requireNonNull(knownEvents.get(eventId)).replicated;
     }
@@ -150,8 +147,11 @@ final class PromiseChecker {
                 id);
         if (!server.equals(firstServer) && !known.replicated) {
             known.replicated = true;
+            // What survives a crash is durable from then on.
             require(
-                    !firstServer.equals(getOriginServer(room, event))
+                    !firstServer.isHonest()
+                            || !firstServer.equals(getOriginServer(room, event))
+                            || known.firstHolder.isStopped()
                             || known.firstHolder.disk.getDurableWriteCount() >= known.writeCount,
                     "P1: %s sent its event %s before it was durable",
                     firstServer,

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.dunmore.weft.core.event.RoomId;
 
 /** One seed: set-up, a random workload under random faults, and then convergence with some and with all servers. */
 final class RandomRun {
@@ -34,9 +35,10 @@ final class RandomRun {
     Summary run() {
         RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
         RandomFaults faults = new RandomFaults(simulation);
+        RandomAttack attack = new RandomAttack(simulation);
         simulation.startServers();
         simulation.runFor(random.nextInt(4000));
-        workload.createRooms();
+        RoomId firstRoomId = workload.createRooms();
         simulation.runFor(random.nextInt(6000));
         faults.takeSnapshots();
 
@@ -44,6 +46,7 @@ final class RandomRun {
         scheduleRandomly(random.nextInt(10, 100), durationMillis, workload::runAction);
         scheduleRandomly(random.nextInt(1, 14), durationMillis, faults::injectFault);
         scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomStory);
+        attack.scheduleAttacks(firstRoomId, durationMillis);
         simulation.runFor(durationMillis);
 
         faults.freezeFaults();

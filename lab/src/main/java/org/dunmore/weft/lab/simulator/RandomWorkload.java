@@ -81,8 +81,8 @@ final class RandomWorkload {
         }
     }
 
-    /** Creates the first rooms, and joins most users to them. */
-    void createRooms() {
+    /** Creates the first rooms, joins most users to them, and returns the first. */
+    RoomId createRooms() {
         for (int count = random.nextInt(1, 3); count > 0; count--) {
             SimulatedUser creator = choose(
                     users.stream().filter(user -> user.server().isHonest()).toList());
@@ -96,6 +96,7 @@ final class RandomWorkload {
                 }
             }
         }
+        return roomIds.getFirst();
     }
 
     void runAction() {
@@ -139,10 +140,12 @@ final class RandomWorkload {
         }
     }
 
-    /** Returns the description of a request that a running server has not answered, or null. */
+    /** Returns the description of a request that a running honest server has not answered, or null. */
     @Nullable
     String findPendingRequest() {
-        requests.removeIf(request -> request.response.isDone() || request.process.isStopped());
+        requests.removeIf(request -> request.response.isDone()
+                || request.process.isStopped()
+                || !request.process.getServer().isHonest());
         return requests.isEmpty() ? null : requests.getFirst().description;
     }
 

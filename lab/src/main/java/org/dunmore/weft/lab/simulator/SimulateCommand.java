@@ -1,10 +1,8 @@
 package org.dunmore.weft.lab.simulator;
 
-import java.util.Arrays;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -14,6 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -87,9 +88,11 @@ public final class SimulateCommand implements Callable<Integer> {
                     simulation.trace(() -> source + " > " + target + " " + describeFrame(frame)));
         }
         runSeed(seed, run).ifPresent(failure -> {
-simulation.getServers().stream().filter(SimulatedServer::isRunning).forEach(server -> traceLogs(simulation, server));
-failure.printStackTrace(System.out);
-});
+            simulation.getServers().stream()
+                    .filter(SimulatedServer::isRunning)
+                    .forEach(server -> traceLogs(simulation, server));
+            failure.printStackTrace(System.out);
+        });
     }
 
     private void runSeeds(String range) {
@@ -138,19 +141,29 @@ failure.printStackTrace(System.out);
     }
 
     private static void traceLogs(Simulation simulation, SimulatedServer server) {
-server.getNode().getSuspensions().forEach(suspension -> simulation.trace(() -> server + " " + suspension));
-for (Room room : server.getNode().getRooms().getRooms()) {
-for (int position = 0; position < room.getLength(); position++) {
-StoredEvent event = room.getEvent(position);
-EventBody body = event.getBody();
-simulation.trace(() -> String.format(Locale.ROOT, "%s %.6s [%d] %.6s %s#%d cites %s%s %s %s", server, room.getId(), event.getPosition(), event.getId(),
-room.getOrigin(event).getCertificate().name(), event.getSequence(), Arrays.toString(event.getParentPositions()), event.getSignature() == null ? "" : " signed", body.type(),
-body.isState() ? body.stateKey() + " " + new String(body.content(), UTF_8) : ""));
-}
-}
-}
+        server.getNode().getSuspensions().forEach(suspension -> simulation.trace(() -> server + " " + suspension));
+        for (Room room : server.getNode().getRooms().getRooms()) {
+            for (int position = 0; position < room.getLength(); position++) {
+                StoredEvent event = room.getEvent(position);
+                EventBody body = event.getBody();
+                simulation.trace(() -> String.format(
+                        Locale.ROOT,
+                        "%s %.6s [%d] %.6s %s#%d cites %s%s %s %s",
+                        server,
+                        room.getId(),
+                        event.getPosition(),
+                        event.getId(),
+                        room.getOrigin(event).getCertificate().name(),
+                        event.getSequence(),
+                        Arrays.toString(event.getParentPositions()),
+                        event.getSignature() == null ? "" : " signed",
+                        body.type(),
+                        body.isState() ? body.stateKey() + " " + new String(body.content(), UTF_8) : ""));
+            }
+        }
+    }
 
-private static String describeFrame(byte[] frame) {
+    private static String describeFrame(byte[] frame) {
         try {
             return MessageCodec.decode(frame).toString();
         } catch (MalformedDataException e) {
