@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.graph;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +37,9 @@ public final class PackBuilder {
     private final List<EventBody> bodies = new ArrayList<>();
     private final List<int[]> parentPositions = new ArrayList<>();
 
+    /** The origin of each selected event that no other cites, by position. Empty unless an origin has forked. */
+    private final Int2ObjectMap<Origin> tipOrigins = new Int2ObjectOpenHashMap<>();
+
     private PackBuilder(Room room) {
         this.room = room;
     }
@@ -55,6 +60,8 @@ public final class PackBuilder {
         int selectedCount = 0;
         int skippedCount = 0;
         int weight = 0;
+        boolean forked = room.getChains().getBranchCount()
+                > room.getChains().getOrigins().size();
         for (int position = startPosition; position < limitPosition; position++) {
             StoredEvent event = room.getEvent(position);
             if (excluded.test(event)) {
@@ -66,12 +73,15 @@ public final class PackBuilder {
                 weight += Pack.Entry.computeWeight(
                         event.getSequence(), parentPositions.getLast().length, bodies.getLast());
                 skippedCount = 0;
+                if (forked) {
+                    recordTip(event);
+                }
                 if (events.size() > Pack.MAX_EVENTS || weight > Pack.MAX_WEIGHT) {
                     // The rows between two cut points arrived in one pack, so an earlier cut point exists.
                     break;
                 }
             }
-            if (event.isCutPoint()) {
+            if (event.isCutPoint() && (endPosition == startPosition || hasFewForkTips())) {
                 endPosition = position + 1;
                 selectedCount = events.size();
                 boolean full =
@@ -87,6 +97,19 @@ public final class PackBuilder {
         }
         events.subList(selectedCount, events.size()).clear();
         return endPosition;
+    }
+
+    private void recordTip(StoredEvent event) {
+        for (int parentPosition : parentPositions.getLast()) {
+            tipOrigins.remove(parentPosition);
+        }
+        tipOrigins.put(event.getPosition(), room.getOrigin(event));
+    }
+
+    /** Packs that each kept the limit on fork tips can exceed it together, and the receiver would refuse that. */
+    private boolean hasFewForkTips() {
+        return tipOrigins.size() <= Pack.MAX_FORK_TIPS
+                || tipOrigins.size() - tipOrigins.values().stream().distinct().count() <= Pack.MAX_FORK_TIPS;
     }
 
     private Pack createPack() {
