@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,12 @@ public final class JoinFetcher {
     private static final long CONNECT_TIMEOUT_MILLIS = 8000;
     private static final long UNREACHABLE_TIMEOUT_MILLIS = 1000;
     private static final long STALL_TIMEOUT_MILLIS = 15_000;
+
+    /** A source whose bytes bring no event in this time goes behind the other candidates, and the time doubles. */
+    private static final long INITIAL_EVENT_TIMEOUT_MILLIS = 8000;
+
+    /** The largest pack takes 200 s at 256 kbit/s. */
+    private static final long MAX_EVENT_TIMEOUT_MILLIS = 256_000;
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -76,7 +81,8 @@ public final class JoinFetcher {
         final CompletableFuture<Void> future = new CompletableFuture<>();
         private final RoomId roomId;
         private final String userId;
-        private final Iterator<Peer> candidates;
+        private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
+        private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
         private boolean anyForbidden;
         private int attemptNumber;
@@ -94,15 +100,15 @@ public final class JoinFetcher {
             ordered.addAll(replica == null ? List.of() : replica.getMembers());
             peers.getConnections().forEach(connection -> ordered.add(connection.getPeer()));
             ordered.removeIf(peer -> peer.getName().equals(context.getServerName()));
-            candidates = ordered.stream().limit(MAX_CANDIDATES).iterator();
+            ordered.stream().limit(MAX_CANDIDATES).forEach(candidates::add);
         }
 
         void tryNextCandidate() {
             attemptNumber++;
             if (attemptNumber == 1 && isJoined(roomId)) {
                 finish(null);
-            } else if (candidates.hasNext()) {
-                awaitConnection(candidates.next(), context.scheduler().getNow());
+            } else if (!candidates.isEmpty()) {
+                awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (anyForbidden) {
                 finish(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
@@ -131,6 +137,7 @@ public final class JoinFetcher {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 link.fetchForJoin(userId, this::handleStatus);
                 watchProgress(link, attemptNumber, now);
+                watchEvents(link, attemptNumber);
             } else if (now - startMillis
                     > (peer.isUnreachable()
                             ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
@@ -153,6 +160,29 @@ public final class JoinFetcher {
                 replicator.openReplica(roomId);
                 context.scheduler().schedule(deadline, () -> watchProgress(link, watchedAttempt, startMillis));
             }
+        }
+
+        private void watchEvents(RoomLink link, int watchedAttempt) {
+            int length = getRoomLength();
+            context.scheduler().schedule(context.scheduler().getNow() + eventTimeoutMillis, () -> {
+                if (attemptNumber != watchedAttempt) {
+                    return;
+                }
+                if (getRoomLength() > length) {
+                    watchEvents(link, watchedAttempt);
+                    return;
+                }
+                if (!anyForbidden && eventTimeoutMillis < MAX_EVENT_TIMEOUT_MILLIS) {
+                    eventTimeoutMillis *= 2;
+                    candidates.add(link.getPeer());
+                }
+                link.endJoinFetch(null);
+            });
+        }
+
+        private int getRoomLength() {
+            Room room = context.rooms().findRoom(roomId);
+            return room == null ? 0 : room.getLength();
         }
 
         private void handleStatus(@Nullable Status status) {
