@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.Arrays;
 import java.util.Collection;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -41,6 +42,11 @@ final class GapRepair {
             slotNumbers[slot] = number;
             lastBulkMillis = now;
         }
+    }
+
+    /** Discards the record of recent progress, whose bytes have turned out to be useless. */
+    void clearProgress() {
+        Arrays.fill(slotBytes, 0);
     }
 
     long getLastBulkMillis() {

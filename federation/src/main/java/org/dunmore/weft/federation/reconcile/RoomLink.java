@@ -181,7 +181,15 @@ public final class RoomLink {
         return inbound;
     }
 
-    void closeStreams() {
+    /** Ends the link of an empty room. A peer that counts this server as a member then repeats what it has announced. */
+    void discard() {
+        closeStreams();
+        if (connection != null) {
+            connection.send(new UnknownRoom(roomId));
+        }
+    }
+
+    private void closeStreams() {
         cancelInbound();
         closeOutbound();
     }
@@ -267,6 +275,7 @@ public final class RoomLink {
 
     void recordFault(String cause) {
         budget.recordFault(replica.getNow(), cause);
+        replica.clearProgress();
         suspend();
     }
 

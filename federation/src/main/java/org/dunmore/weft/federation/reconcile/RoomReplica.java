@@ -282,6 +282,10 @@ public final class RoomReplica {
         repair.recordChunk(chunk, getNow());
     }
 
+    void clearProgress() {
+        repair.clearProgress();
+    }
+
     /** Returns whether a stream has not yet caught up. */
     boolean isReceiving() {
         return inboundStreams.stream().anyMatch(stream -> !stream.isCaughtUp());
@@ -364,7 +368,7 @@ public final class RoomReplica {
     private void update() {
         long now = getNow();
         if (room.getLength() == 0 && replicator.discardIfUnused(this)) {
-            List.copyOf(links.values()).forEach(RoomLink::closeStreams);
+            List.copyOf(links.values()).forEach(RoomLink::discard);
             return;
         }
         for (Peer member : members) {
