@@ -37,7 +37,7 @@ final class RandomAttack {
         List<SimulatedServer> hostileServers =
                 servers.subList(0, random.nextInt(6) == 0 ? Math.min(random.nextInt(1, 3), servers.size() - 2) : 0);
         for (SimulatedServer server : hostileServers) {
-            Behavior behavior = Behavior.values()[random.nextInt(Behavior.values().length)];
+            Behavior behavior = List.of(Behavior.values()).get(random.nextInt(Behavior.values().length));
             boolean forks = behavior == Behavior.FORK_FLOOD || behavior == Behavior.STATE_FORK_FLOOD;
             SimulatedServer signer = forks ? hostileServers.getLast() : server;
             behaviors.put(server, behavior);

@@ -52,7 +52,7 @@ final class RandomWorkload {
     private static final int CHECKPOINT_EVENT_COUNT = 8192;
     private static final int MAX_ROOM_COUNT = 4;
 
-    private record Request(ServerProcess process, CompletableFuture<?> response, String description) {}
+    private record Request(ServerProcess process, RoomId roomId, CompletableFuture<?> response, String description) {}
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -146,7 +146,11 @@ final class RandomWorkload {
         requests.removeIf(request -> request.response.isDone()
                 || request.process.isStopped()
                 || !request.process.getServer().isHonest());
-        return requests.isEmpty() ? null : requests.getFirst().description;
+        return requests.stream()
+                .filter(this::isResponseDue)
+                .map(Request::description)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns when a server last confirmed a request. */
@@ -154,11 +158,23 @@ final class RandomWorkload {
         return lastResponseMillis;
     }
 
+    /** A join with no honest source waits minutes for a hostile one, which it cannot tell from a slow link. */
+    private boolean isResponseDue(Request request) {
+        SimulatedServer server = request.process.getServer();
+        return simulation.getServers().stream().allMatch(SimulatedServer::isHonest)
+                || simulation.getServers().stream()
+                        .anyMatch(source -> source.isHonest()
+                                && (source.equals(server)
+                                        || simulation.getNetwork().canDial(server, source))
+                                && source.isJoined(request.roomId));
+    }
+
     private void submitRequest(SimulatedUser user, RoomId roomId, String action, Supplier<CompletableFuture<?>> call) {
         String description = user + " in room " + roomIds.indexOf(roomId) + ": " + action;
         simulation.trace(() -> description);
         requests.add(new Request(
                 user.server().getProcess(),
+                roomId,
                 call.get().whenComplete((result, failure) -> {
                     lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
                     simulation.trace(() -> description + " -> " + (failure == null ? result : failure.getMessage()));
