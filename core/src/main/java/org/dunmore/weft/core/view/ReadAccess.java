@@ -71,8 +71,13 @@ public final class ReadAccess {
         return departure == null ? room.getLength() : departure.position() + 1;
     }
 
+    /** Returns true only if {@link #canSee} holds for every position. */
+    public boolean canSeeAll() {
+        return isJoined() && !restrictedRoom;
+    }
+
     public boolean canSee(int position) {
-        if (isJoined() && !restrictedRoom) {
+        if (canSeeAll()) {
             return true;
         }
         StoredEvent event = room.getEvent(position);

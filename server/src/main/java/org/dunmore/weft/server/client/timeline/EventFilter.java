@@ -62,6 +62,10 @@ record EventFilter(
         return (rooms == null && notRooms.isEmpty()) || isAllowed(roomId.toString(), rooms, notRooms);
     }
 
+    boolean acceptsAllEvents() {
+        return types == null && notTypes.isEmpty() && senders == null && notSenders.isEmpty() && containsUrl == null;
+    }
+
     boolean acceptsEvent(RenderedEvent event) {
         return acceptsType(event.type())
                 && isAllowed(event.sender(), senders, notSenders)

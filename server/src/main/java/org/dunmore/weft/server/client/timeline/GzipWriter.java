@@ -19,14 +19,14 @@ final class GzipWriter {
     private final CRC32 checksum = new CRC32();
     private int inputLength;
 
-    static byte[] deflatePart(byte[] input, int offset, int length) {
+    static byte[] deflatePart(byte[] input, int length) {
         ByteWriter part = new ByteWriter(length / 3 + 16);
         if (length < MIN_DEFLATED_BYTES) {
             part.writeByte(0).writeByte(length).writeByte(0).writeByte(~length).writeByte(0xFF);
-            return part.writeBytes(input, offset, length).toByteArray();
+            return part.writeBytes(input, 0, length).toByteArray();
         }
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
-            deflater.setInput(input, offset, length);
+            deflater.setInput(input, 0, length);
             byte[] buffer = new byte[Math.min(length + 64, 32 << 10)];
             int count;
             do {
@@ -37,13 +37,15 @@ final class GzipWriter {
         return part.toByteArray();
     }
 
-    void writePart(byte[] input, int offset, int length) {
-        writePart(input, offset, length, deflatePart(input, offset, length));
+    /** Writes the content of {@code input}, and clears it. */
+    void drainPart(ByteWriter input) {
+        writePart(input.getBuffer(), input.size(), deflatePart(input.getBuffer(), input.size()));
+        input.clear();
     }
 
     /** Writes {@code deflated}, which is the result of {@link #deflatePart} for the same bytes. */
-    void writePart(byte[] input, int offset, int length, byte[] deflated) {
-        checksum.update(input, offset, length);
+    void writePart(byte[] input, int length, byte[] deflated) {
+        checksum.update(input, 0, length);
         inputLength += length;
         output.writeBytes(deflated);
     }

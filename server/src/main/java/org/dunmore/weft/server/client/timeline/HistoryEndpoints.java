@@ -2,7 +2,6 @@ package org.dunmore.weft.server.client.timeline;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -83,7 +82,7 @@ final class HistoryEndpoints {
             Room room = reader.getRoom();
             RoomState state =
                     room.getState(room.getEvent(events.getLast().position()).getFrontierAfter());
-            Set<String> senders = collectSenders(events);
+            Set<String> senders = RenderedEvent.collectSenders(events);
             return StateStream.streamEvents(
                     request,
                     latestReader,
@@ -95,12 +94,6 @@ final class HistoryEndpoints {
                                     || !stateEvent.type().equals(EventTypes.MEMBER)
                                     || senders.contains(stateEvent.stateKey())));
         });
-    }
-
-    static Set<String> collectSenders(List<RenderedEvent> events) {
-        Set<String> senders = new LinkedHashSet<>();
-        events.forEach(event -> senders.add(event.sender()));
-        return senders;
     }
 
     /** Completes with a reader that is valid in the task in which the last scan ended. */
@@ -127,7 +120,7 @@ final class HistoryEndpoints {
         if (filter.lazyLoadMembers() && reader.access().canReadRoom()) {
             RoomState state = reader.getReadableState();
             output.beginArray("state");
-            for (String sender : collectSenders(scan.getEvents())) {
+            for (String sender : RenderedEvent.collectSenders(scan.getEvents())) {
                 StateEvent member = state.get(EventTypes.MEMBER, sender);
                 if (member != null && output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
                     reader.writeRoomEvent(reader.readStateEvent(member.position()), output);

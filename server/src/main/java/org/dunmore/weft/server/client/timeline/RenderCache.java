@@ -1,8 +1,9 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Objects;
 import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
@@ -28,9 +29,11 @@ final class RenderCache {
         final ViewDependencies dependencies;
         final @Nullable RenderedEvent[] events = new RenderedEvent[CHUNK_LENGTH];
         final BitSet renderedIndexes = new BitSet(CHUNK_LENGTH);
-        int shownCount;
+
         int byteCount = CHUNK_LENGTH * Long.BYTES;
-        byte @Nullable [] deflated;
+
+        @Nullable
+        WholeChunk whole;
 
         Chunk(ViewDependencies dependencies) {
             this.dependencies = dependencies;
@@ -47,7 +50,7 @@ final class RenderCache {
             if (shown != null) {
                 RenderedEvent event = EventRenderer.renderEvent(view, shown, chunk.dependencies);
                 chunk.events[index] = event;
-                chunk.shownCount++;
+
                 chunk.byteCount += event.json().length + EVENT_OVERHEAD_BYTES;
             }
             chunk.renderedIndexes.set(index);
@@ -56,24 +59,26 @@ final class RenderCache {
         return chunk.events[index];
     }
 
-    /**
-     * Returns the deflated form of {@code events} if they are all that their chunk shows, and otherwise null.
-     *
-     * @param events events of one chunk, in log order
-     * @param deflater deflates the events, joined by commas
-     */
-    byte @Nullable [] findDeflated(RoomView view, List<RenderedEvent> events, Supplier<byte[]> deflater) {
-        int position = events.getFirst().position();
-        Chunk chunk = openChunk(view, position);
-        if (chunk.shownCount != events.size() || chunk.renderedIndexes.cardinality() < CHUNK_LENGTH) {
+    /** Returns the chunk if it shows an event and all its events are rendered. Their size could be too great to do so here. */
+    @Nullable
+    WholeChunk findWholeChunk(RoomView view, int chunkNumber) {
+        int position = chunkNumber * CHUNK_LENGTH;
+        if (position + CHUNK_LENGTH > view.getRoom().getLength()) {
             return null;
         }
-        if (chunk.deflated == null) {
-            chunk.deflated = deflater.get();
-            chunk.byteCount += chunk.deflated.length;
-            storeChunk(view, position, chunk);
+        Chunk chunk = openChunk(view, position);
+        if (chunk.whole == null && chunk.renderedIndexes.cardinality() == CHUNK_LENGTH) {
+            List<RenderedEvent> events =
+                    Arrays.stream(chunk.events).filter(Objects::nonNull).toList();
+            if (!events.isEmpty()) {
+                chunk.whole = new WholeChunk(
+                        events, WholeChunk.findStatePositions(view.getRoom(), position, position + CHUNK_LENGTH));
+                // The deflated form takes about a third.
+                chunk.byteCount += chunk.whole.json.length * 4 / 3;
+                storeChunk(view, position, chunk);
+            }
         }
-        return chunk.deflated;
+        return chunk.whole;
     }
 
     private Chunk openChunk(RoomView view, int position) {

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +14,14 @@ import org.jspecify.annotations.Nullable;
 record RenderedEvent(
         int position, String sender, String type, @Nullable String stateKey, boolean hasUrl, byte[] json) {
     static final int SYNTHETIC = -1;
+
+    static int countBytes(List<RenderedEvent> events) {
+        return events.stream().mapToInt(event -> event.json.length).sum();
+    }
+
+    static Set<String> collectSenders(List<RenderedEvent> events) {
+        Set<String> senders = new LinkedHashSet<>();
+        events.forEach(event -> senders.add(event.sender));
+        return senders;
+    }
 }

@@ -22,9 +22,11 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
      * @param roomLength a length of the log at which {@code frontier} existed
      * @param correctionPosition from this position on, timeline events may have overwritten that state; or NONE
      * @param resumePosition from this position on, state events did not fit in the last response; or NONE
+     * @param hasAllMembers false if lazy loading left out member events
      */
-    record StateCursor(int frontier, int roomLength, int correctionPosition, int resumePosition) {
-        static final StateCursor EMPTY = new StateCursor(StateGraph.EMPTY_FRONTIER, 0, NONE, NONE);
+    record StateCursor(
+            int frontier, int roomLength, int correctionPosition, int resumePosition, boolean hasAllMembers) {
+        static final StateCursor EMPTY = new StateCursor(StateGraph.EMPTY_FRONTIER, 0, NONE, NONE, false);
     }
 
     static RoomCursor read(ByteReader reader) {
@@ -36,14 +38,17 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
                         (int) reader.readSignedVarlong(),
                         position + (int) reader.readSignedVarlong(),
                         reader.readVarint() - 1,
-                        reader.readVarint() - 1),
+                        reader.readVarint() - 1,
+                        reader.readBoolean()),
                 new UnreadCount((int) reader.readSignedVarlong(), reader.readVarint()));
     }
 
     void write(ByteWriter writer) {
         writer.writeVarint(position).writeVarint(retractionIndex);
         writer.writeSignedVarint(state.frontier).writeSignedVarint((long) state.roomLength - position);
-        writer.writeVarint(state.correctionPosition + 1L).writeVarint(state.resumePosition + 1L);
+        writer.writeVarint(state.correctionPosition + 1L)
+                .writeVarint(state.resumePosition + 1L)
+                .writeBoolean(state.hasAllMembers);
         writer.writeSignedVarint(unread.readPosition()).writeVarint(unread.count());
     }
 

@@ -48,9 +48,16 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
         return !event.type().equals(EventTypes.REDACTION);
     }
 
-    /** Writes {@code event} as /sync has it, and returns whether it is the same for every viewer. */
-    boolean writeSyncEvent(RenderedEvent event, JsonOutput output) {
-        return writeProperties(event, output.beginValue().writeByte('{'));
+    /** Returns a rendered chunk in which no event needs this viewer's transaction ID, or null. */
+    @Nullable
+    WholeChunk findWholeChunk(int chunkNumber) {
+        WholeChunk chunk = services.renderCache().findWholeChunk(view, chunkNumber);
+        return chunk == null || chunk.senders.contains(viewer.userId()) ? null : chunk;
+    }
+
+    /** Writes {@code event} as /sync has it. */
+    void writeSyncEvent(RenderedEvent event, JsonOutput output) {
+        writeProperties(event, output.beginValue().writeByte('{'));
     }
 
     /** Writes {@code event} with its {@code room_id}. */
@@ -66,7 +73,7 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
         output.endArray();
     }
 
-    private boolean writeProperties(RenderedEvent event, ByteWriter bytes) {
+    private void writeProperties(RenderedEvent event, ByteWriter bytes) {
         byte[] json = event.json();
         String transactionId =
                 event.position() != RenderedEvent.SYNTHETIC && event.sender().equals(viewer.userId())
@@ -74,7 +81,7 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
                         : null;
         if (transactionId == null) {
             bytes.writeBytes(json, 1, json.length - 1);
-            return true;
+            return;
         }
         JsonOutput suffix = new JsonOutput(64)
                 .writeString("transaction_id", transactionId)
@@ -83,6 +90,5 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
         bytes.writeBytes(json, 1, json.length - 3)
                 .writeByte(',')
                 .writeBytes(suffix.getBytes().toByteArray());
-        return false;
     }
 }

@@ -2,6 +2,8 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;
@@ -25,11 +27,15 @@ final class RoomUpdate {
     /** Events that follow the timeline's range of the log: synthetic redactions, and the user's removal. */
     private final List<RenderedEvent> trailingEvents = new ArrayList<>();
 
+    /** The accepted state events in the page's range, shown or not. */
+    private final IntList statePositions = new IntArrayList();
+
     private List<byte[]> accountData = List.of();
     private List<byte[]> ephemeralEvents = List.of();
     private RoomSummaries.@Nullable Summary summary;
     private HistoryToken previousBatch = HistoryToken.UNBOUNDED;
     private RoomCursor cursor = RoomCursor.START;
+    private UnreadCount unread = UnreadCount.UNKNOWN;
     private boolean isWindow;
     private boolean limited;
     private boolean unreadChanged;
@@ -66,9 +72,9 @@ final class RoomUpdate {
         state.addMissingState(RoomCursor.StateCursor.EMPTY, endPosition);
         addLazyMembers(RoomCursor.StateCursor.EMPTY, endPosition);
         state.rewindWindow(timeline);
-        UnreadCount unread = UnreadCount.countFromLog(reader, readReceiptPosition(), endPosition);
+        unread = UnreadCount.countFromLog(reader, readReceiptPosition(), endPosition);
         cursor = new RoomCursor(endPosition, reader.view().getRetractions().getCount(), state.renderEvents(), unread);
-        byteCount = countBytes(timeline);
+        byteCount = RenderedEvent.countBytes(timeline);
     }
 
     /**
@@ -81,20 +87,16 @@ final class RoomUpdate {
     void readPage(RoomCursor since, int maxBytes, long deadlineNanos, boolean resynchronized) {
         int startPosition = since.position();
         int readPosition = readReceiptPosition();
-        UnreadCount unread = readPosition == since.unread().readPosition()
+        unread = readPosition == since.unread().readPosition()
                 ? since.unread()
                 : UnreadCount.countFromLog(reader, readPosition, startPosition);
         int endPosition = Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
-        boolean acceptsRoom = options.timeline().acceptsRoom(room.getId());
         int position = startPosition;
         while (position < endPosition) {
-            RenderedEvent event = reader.readEvent(position++);
-            if (event != null) {
-                unread = unread.addEvent(event.position(), event.sender(), event.type(), reader.viewer());
-                if (acceptsRoom && options.timeline().acceptsEvent(event)) {
-                    timeline.add(event);
-                    byteCount += event.json().length;
-                }
+            if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
+                position += RenderCache.CHUNK_LENGTH;
+            } else {
+                addEvent(position++);
             }
             boolean isBoundary =
                     position % RenderCache.CHUNK_LENGTH == 0 && position - startPosition >= RenderCache.CHUNK_LENGTH;
@@ -107,7 +109,7 @@ final class RoomUpdate {
                 readRetractions(since.retractionIndex(), resynchronized ? Integer.MAX_VALUE : startPosition, maxBytes);
         previousBatch = HistoryToken.fromLogPosition(startPosition);
         state.addMissingState(since.state(), startPosition);
-        state.addPage(startPosition, position, timeline);
+        state.addPage(statePositions, position, timeline);
         addLazyMembers(since.state(), startPosition);
         unreadChanged =
                 unread.count() != since.unread().count() || since.unread().equals(UnreadCount.UNKNOWN);
@@ -143,7 +145,7 @@ final class RoomUpdate {
     }
 
     int getByteCount() {
-        return byteCount + countBytes(state.getRenderedEvents());
+        return byteCount + RenderedEvent.countBytes(state.getRenderedEvents());
     }
 
     /** Returns whether another response would have more for this room, even without a new event. */
@@ -194,6 +196,38 @@ final class RoomUpdate {
         output.endObject();
     }
 
+    private void addEvent(int position) {
+        if (WholeChunk.isAcceptedState(room.getEvent(position))) {
+            statePositions.add(position);
+        }
+        RenderedEvent event = reader.readEvent(position);
+        if (event != null) {
+            unread = unread.addEvent(position, event.sender(), event.type(), reader.viewer());
+            if (options.timeline().acceptsRoom(room.getId())
+                    && options.timeline().acceptsEvent(event)) {
+                timeline.add(event);
+                byteCount += event.json().length;
+            }
+        }
+    }
+
+    /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
+    private boolean addWholeChunk(int position, int maxBytes) {
+        boolean takesAll = reader.access().canSeeAll()
+                && options.timeline().acceptsAllEvents()
+                && options.timeline().acceptsRoom(room.getId())
+                && unread.readPosition() < position;
+        WholeChunk chunk = takesAll ? reader.findWholeChunk(position / RenderCache.CHUNK_LENGTH) : null;
+        if (chunk == null || chunk.json.length > maxBytes) {
+            return false;
+        }
+        statePositions.addAll(chunk.statePositions);
+        unread = new UnreadCount(unread.readPosition(), unread.count() + chunk.messageCount);
+        timeline.addAll(chunk.events);
+        byteCount += chunk.json.length;
+        return true;
+    }
+
     /** Adds synthetic redactions for the events below {@code heldEndPosition}, and returns the next index. */
     private int readRetractions(int startIndex, int heldEndPosition, int maxBytes) {
         Retractions retractions = reader.view().getRetractions();
@@ -218,23 +252,16 @@ final class RoomUpdate {
 
     private void addLazyMembers(RoomCursor.StateCursor since, int endPosition) {
         if (options.state().lazyLoadMembers()) {
-            state.addMembers(HistoryEndpoints.collectSenders(timeline), endPosition);
+            state.addMembers(() -> RenderedEvent.collectSenders(timeline), endPosition);
             if (reader.access().isJoined() && since.frontier() != room.getCurrentFrontier()) {
-                summary = reader.services().summaries().getSummary(room);
-                state.addMembers(summary.getHeroes(reader.viewer()), endPosition);
+                RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(room);
+                state.addMembers(() -> newSummary.getHeroes(reader.viewer()), endPosition);
+                summary = newSummary;
             }
         }
     }
 
     private int readReceiptPosition() {
         return reader.services().userData().getReadPosition(reader.viewer().userId(), room);
-    }
-
-    private static int countBytes(List<RenderedEvent> events) {
-        int byteCount = 0;
-        for (RenderedEvent event : events) {
-            byteCount += event.json().length;
-        }
-        return byteCount;
     }
 }

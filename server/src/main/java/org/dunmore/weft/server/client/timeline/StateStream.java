@@ -88,12 +88,12 @@ final class StateStream implements Response.ChunkSource {
         if (finished) {
             bytes.writeBytes(suffix.getBytes(UTF_8));
         }
-        byte[] chunk = bytes.toByteArray();
-        bytes.clear();
         if (gzip == null) {
+            byte[] chunk = bytes.toByteArray();
+            bytes.clear();
             return chunk;
         }
-        gzip.writePart(chunk, 0, chunk.length);
+        gzip.drainPart(bytes);
         if (finished) {
             gzip.writeTrailer();
         }

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class StateUpdate {
     /** More state than this follows in the next responses. */
     private static final int MAX_BYTES = 1 << 20;
+
+    private static final int MIN_LONG_BACKLOG = 1024;
 
     /** The types that describe a room. They are sent first, whatever the size of the rest. */
     static final List<String> DESCRIPTION_TYPES = List.of(
@@ -52,6 +56,7 @@ final class StateUpdate {
     private final List<RenderedEvent> renderedEvents = new ArrayList<>();
     private int correctionPosition = RoomCursor.NONE;
     private int resumePosition = RoomCursor.NONE;
+    private boolean hasAllMembers;
 
     StateUpdate(RoomReader reader, SyncOptions options) {
         this.reader = reader;
@@ -62,6 +67,15 @@ final class StateUpdate {
 
     /** Adds the state below {@code endPosition} that a client with {@code cursor} lacks. */
     void addMissingState(RoomCursor.StateCursor cursor, int endPosition) {
+        // In a long backlog, every member once is less than the senders of each page, which no other client shares.
+        boolean addsAllMembers = !cursor.hasAllMembers()
+                && cursor.frontier() != StateGraph.EMPTY_FRONTIER
+                && reader.access().getEndPosition() - endPosition > Math.max(MIN_LONG_BACKLOG, target.size());
+        hasAllMembers = cursor.hasAllMembers()
+                || addsAllMembers
+                || (cursor.frontier() == StateGraph.EMPTY_FRONTIER
+                        && !options.state().lazyLoadMembers());
+        int startPosition = addsAllMembers ? 0 : cursor.resumePosition();
         if (cursor.frontier() != reader.access().getStateFrontier()) {
             boolean skipsMembers = options.state().lazyLoadMembers() && cursor.frontier() == StateGraph.EMPTY_FRONTIER;
             target.forEachDifference(room.getState(cursor.frontier()), (oldEvent, newEvent) -> {
@@ -74,30 +88,34 @@ final class StateUpdate {
                 }
             });
         }
-        if (cursor.resumePosition() != RoomCursor.NONE) {
+        if (startPosition != RoomCursor.NONE) {
             target.forEach(event -> {
-                if (event.position() >= cursor.resumePosition() && event.position() < endPosition) {
+                if (event.position() >= startPosition && event.position() < endPosition) {
                     addEvent(event);
                 }
             });
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
-            visitStateEvents(cursor.correctionPosition(), endPosition, (event, winner) -> {
-                if (winner == null) {
-                    EventBody body = event.getBody();
-                    removedPositionsByKey.put(
-                            List.of(body.type(), requireNonNull(body.stateKey())), event.getPosition());
-                } else if (winner.position() != event.getPosition() && winner.position() < endPosition) {
-                    addEvent(winner);
-                }
-            });
+            visitStateEvents(
+                    WholeChunk.findStatePositions(room, cursor.correctionPosition(), endPosition), (event, winner) -> {
+                        if (winner == null) {
+                            EventBody body = event.getBody();
+                            removedPositionsByKey.put(
+                                    List.of(body.type(), requireNonNull(body.stateKey())), event.getPosition());
+                        } else if (winner.position() != event.getPosition() && winner.position() < endPosition) {
+                            addEvent(winner);
+                        }
+                    });
         }
     }
 
-    /** Accounts for the state events in a range of the log, of which the client gets {@code timeline}. */
-    void addPage(int startPosition, int endPosition, List<RenderedEvent> timeline) {
+    /** Accounts for the state events of a page that ends at {@code endPosition}, of which the client gets {@code timeline}. */
+    void addPage(IntList statePositions, int endPosition, List<RenderedEvent> timeline) {
+        if (statePositions.isEmpty()) {
+            return;
+        }
         IntSet shownPositions = collectStatePositions(timeline);
-        visitStateEvents(startPosition, endPosition, (event, winner) -> {
+        visitStateEvents(statePositions, (event, winner) -> {
             int position = event.getPosition();
             if (winner != null && winner.position() == position) {
                 if (options.useStateAfter() || !shownPositions.contains(position)) {
@@ -147,9 +165,9 @@ final class StateUpdate {
         }
     }
 
-    /** Adds the member events below {@code endPosition} of users whom a lazily loading client is about to show. */
-    void addMembers(Collection<String> userIds, int endPosition) {
-        for (String userId : userIds) {
+    /** Adds the member events below {@code endPosition} that a lazily loading client needs to show {@code userIds}. */
+    void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
+        for (String userId : hasAllMembers ? List.<String>of() : userIds.get()) {
             StateEvent member = target.get(EventTypes.MEMBER, userId);
             if (member != null && member.position() < endPosition) {
                 addEvent(member);
@@ -175,7 +193,11 @@ final class StateUpdate {
             }
         });
         return new RoomCursor.StateCursor(
-                reader.access().getStateFrontier(), room.getLength(), correctionPosition, resumePosition);
+                reader.access().getStateFrontier(),
+                room.getLength(),
+                correctionPosition,
+                resumePosition,
+                hasAllMembers);
     }
 
     List<RenderedEvent> getRenderedEvents() {
@@ -201,15 +223,12 @@ final class StateUpdate {
                         && (event.type().equals(EventTypes.POWER_LEVELS) || DESCRIPTION_TYPES.contains(event.type()));
     }
 
-    /** Visits each accepted state event of a range with the target state's event for the same key. */
-    private void visitStateEvents(
-            int startPosition, int endPosition, BiConsumer<StoredEvent, @Nullable StateEvent> visitor) {
-        for (int position = startPosition; position < endPosition; position++) {
+    /** Visits each state event with the target state's event for the same key. */
+    private void visitStateEvents(IntList positions, BiConsumer<StoredEvent, @Nullable StateEvent> visitor) {
+        for (int position : positions) {
             StoredEvent event = room.getEvent(position);
-            if (event.isState() && event.isAccepted()) {
-                EventBody body = event.getBody();
-                visitor.accept(event, target.get(body.type(), requireNonNull(body.stateKey())));
-            }
+            EventBody body = event.getBody();
+            visitor.accept(event, target.get(body.type(), requireNonNull(body.stateKey())));
         }
     }
 

@@ -111,7 +111,7 @@ final class SyncBatch {
     }
 
     Response toResponse() {
-        SyncOutput syncOutput = new SyncOutput(byteCount + byteCount / 64 + 1024, options.acceptsGzip());
+        SyncOutput syncOutput = new SyncOutput(options.acceptsGzip());
         JsonOutput output = syncOutput.getJson().beginObject();
         output.writeString("next_batch", services.tokens().formatToken(nextToken, viewer))
                 .writeEvents("account_data", accountData);

@@ -1,20 +1,16 @@
 package org.dunmore.weft.server.client.timeline;
 
 import java.util.List;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 
-/** The body of a sync response, with the ranges for which a shared deflated form exists. */
+/** The body of a sync response. It is compressed here only if it has a chunk whose deflated form is shared. */
 final class SyncOutput {
-    private final JsonOutput json;
+    private final JsonOutput json = new JsonOutput(1024);
     private final boolean compress;
-    private final GzipWriter gzip = new GzipWriter();
+    private @Nullable GzipWriter gzip;
 
-    /** The length of the prefix of {@code json} that {@code gzip} has received. */
-    private int compressedLength;
-
-    SyncOutput(int initialCapacity, boolean compress) {
-        json = new JsonOutput(initialCapacity);
+    SyncOutput(boolean compress) {
         this.compress = compress;
     }
 
@@ -24,41 +20,41 @@ final class SyncOutput {
 
     /** Writes {@code events}, which are in log order. */
     void writePage(RoomReader reader, List<RenderedEvent> events) {
-        ByteWriter bytes = json.getBytes();
         int index = 0;
         while (index < events.size()) {
-            int startIndex = index;
-            int startOffset = bytes.size() + (index == 0 ? 0 : 1);
             int chunkNumber = events.get(index).position() / RenderCache.CHUNK_LENGTH;
-            boolean shared = compress;
-            while (index < events.size() && events.get(index).position() / RenderCache.CHUNK_LENGTH == chunkNumber) {
-                shared &= reader.writeSyncEvent(events.get(index++), json);
+            WholeChunk chunk = reader.findWholeChunk(chunkNumber);
+            int endIndex = index + (chunk == null ? 0 : chunk.events.size());
+            if (chunk != null
+                    && endIndex <= events.size()
+                    && events.get(endIndex - 1).position() / RenderCache.CHUNK_LENGTH == chunkNumber) {
+                writeChunk(chunk);
+                index = endIndex;
             }
-            int length = bytes.size() - startOffset;
-            byte[] deflated = shared
-                    ? reader.services()
-                            .renderCache()
-                            .findDeflated(
-                                    reader.view(),
-                                    events.subList(startIndex, index),
-                                    () -> GzipWriter.deflatePart(bytes.getBuffer(), startOffset, length))
-                    : null;
-            if (deflated != null) {
-                gzip.writePart(bytes.getBuffer(), compressedLength, startOffset - compressedLength);
-                gzip.writePart(bytes.getBuffer(), startOffset, length, deflated);
-                compressedLength = bytes.size();
+            while (index < events.size() && events.get(index).position() / RenderCache.CHUNK_LENGTH == chunkNumber) {
+                reader.writeSyncEvent(events.get(index++), json);
             }
         }
     }
 
-    /** Returns the response. If no range is shared, the HTTP server decides on compression. */
     Response toResponse() {
-        ByteWriter bytes = json.getBytes();
-        if (compressedLength == 0) {
-            return Response.json(bytes.toByteArray());
+        if (gzip == null) {
+            return Response.json(json.getBytes().toByteArray());
         }
-        gzip.writePart(bytes.getBuffer(), compressedLength, bytes.size() - compressedLength);
+        gzip.drainPart(json.getBytes());
         gzip.writeTrailer();
         return Response.gzippedJson(gzip.takeOutput());
+    }
+
+    private void writeChunk(WholeChunk chunk) {
+        if (!compress) {
+            json.writeRaw(chunk.json);
+            return;
+        }
+        if (gzip == null) {
+            gzip = new GzipWriter();
+        }
+        gzip.drainPart(json.beginValue());
+        gzip.writePart(chunk.json, chunk.json.length, chunk.getDeflated());
     }
 }

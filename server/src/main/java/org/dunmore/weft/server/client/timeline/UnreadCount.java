@@ -31,8 +31,12 @@ record UnreadCount(int readPosition, int count) {
         return unread;
     }
 
+    static boolean isCounted(String type) {
+        return type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted");
+    }
+
     UnreadCount addEvent(int position, String sender, String type, Viewer viewer) {
-        if (position <= readPosition || !(type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted"))) {
+        if (position <= readPosition || !isCounted(type)) {
             return this;
         }
         return new UnreadCount(readPosition, sender.equals(viewer.userId()) ? 0 : count + 1);

@@ -36,6 +36,7 @@ public final class SyncBenchmark {
     private static final int GAP_LENGTH = 200_000;
     private static final int LIVE_MESSAGE_COUNT = 2000;
     private static final long SEND_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final String LAZY_FILTER = TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}");
     private static final String MESSAGE_MARKER = "\"type\":\"m.room.message\"";
 
     private final BenchmarkServer bench;
@@ -141,7 +142,7 @@ public final class SyncBenchmark {
             try {
                 socket = new Socket(address.getAddress(), address.getPort());
                 input = new BufferedInputStream(socket.getInputStream(), 1024);
-                requestSync(TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}"));
+                requestSync();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -151,7 +152,7 @@ public final class SyncBenchmark {
             try (socket) {
                 int receivedCount = 0;
                 while (receivedCount < messageCount) {
-                    String body = requestSync("");
+                    String body = requestSync();
                     recordResponse(bodyLength, body);
                     for (int index = body.indexOf(MESSAGE_MARKER);
                             index >= 0;
@@ -164,9 +165,9 @@ public final class SyncBenchmark {
             }
         }
 
-        private String requestSync(String query) throws IOException {
+        private String requestSync() throws IOException {
             socket.getOutputStream()
-                    .write(("GET /_matrix/client/v3/sync?timeout=30000&since=" + token + query + headers)
+                    .write(("GET /_matrix/client/v3/sync?timeout=30000&since=" + token + LAZY_FILTER + headers)
                             .getBytes(UTF_8));
             StringBuilder head = new StringBuilder();
             while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {

@@ -257,6 +257,49 @@ class SyncTest extends TwoServerRoom {
     }
 
     @Test
+    void lazyClientGetsEveryMemberOnceInALongBacklog() {
+        IntStream.range(0, 20).forEach(index -> west.getUser("user" + index).join(room));
+        creator.sendTexts(room, "text", 10);
+        SyncClient client =
+                new SyncClient(alice, room, TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}"));
+        west.getUser("user19").sendTexts(room, "x".repeat(1000), 1500);
+        client.catchUp();
+
+        client.assertStateIsCurrent();
+        assertThat(client.lastRoom.at("/state/events")).isEmpty();
+    }
+
+    @Test
+    void sharedChunksRespectFiltersRedactionsAndState() {
+        String filter = TestUser.encodeFilter("{'room':{'timeline':{'not_senders':['" + carol.id() + "']}}}");
+        SyncClient filteringClient = new SyncClient(alice, room, filter);
+        List<SyncClient> clients = List.of(
+                new SyncClient(creator, room),
+                new SyncClient(alice, room, "&use_state_after=true"),
+                new SyncClient(alice, room));
+        bob.sendTexts(room, "bob", 300);
+        EventId target = carol.sendText(room, "carol");
+        east.getUser("dave").join(room);
+        bob.sendTexts(room, "bob", 600);
+        heal();
+        clients.get(0).catchUp();
+        clients.get(1).catchUp();
+        filteringClient.catchUp();
+        creator.redact(room, target);
+        clients.get(2).catchUp();
+
+        assertThat(clients.get(1).getTexts()).hasSize(901).contains("carol");
+        assertThat(clients.get(1)
+                        .lastRoom
+                        .at("/unread_notifications/notification_count")
+                        .intValue())
+                .isEqualTo(901);
+        assertThat(filteringClient.getTexts()).hasSize(900).doesNotContain("carol");
+        assertThat(clients.get(2).timeline.toString()).contains("redacted_because");
+        clients.forEach(SyncClient::assertStateIsCurrent);
+    }
+
+    @Test
     void countsUnreadMessages() {
         creator.sendTexts(room, "text", 3);
         SyncClient client = new SyncClient(alice, room);
