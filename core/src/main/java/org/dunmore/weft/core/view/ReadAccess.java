@@ -14,6 +14,7 @@ public final class ReadAccess {
     private final Ancestry ancestry;
     private final String userId;
     private final boolean restrictedRoom;
+    private final boolean followsLog;
     private final @Nullable StateEvent memberEvent;
     private final @Nullable StateEvent departure;
 
@@ -24,13 +25,22 @@ public final class ReadAccess {
     private HistoryVisibility cachedSetting = HistoryVisibility.SHARED;
 
     /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
-    ReadAccess(Room room, Ancestry ancestry, String userId, boolean restrictedRoom) {
+    ReadAccess(Room room, Ancestry ancestry, String userId, boolean restrictedRoom, boolean followsLog) {
+        this.followsLog = followsLog;
         this.room = room;
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
         memberEvent = room.getCurrentState().get(EventTypes.MEMBER, userId);
         departure = Memberships.findDeparture(memberEvent);
+    }
+
+    /**
+     * Returns the access for a client that follows the log. It gets what arrived here before the user's departure, as
+     * it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
+     */
+    public ReadAccess extendToLogPrefix() {
+        return departure == null ? this : new ReadAccess(room, ancestry, userId, restrictedRoom, true);
     }
 
     /** Returns the user's member event in the current state. */
@@ -84,13 +94,22 @@ public final class ReadAccess {
         if (memberEvent != null && memberEvent.position() == position) {
             return true;
         }
-        if (isJoined() || (departure != null && ancestry.isInPast(room, event, departure.position()))) {
+        if (isInRange(event)) {
             return !restrictedRoom
                     || permitsMember(event.getFrontierBefore())
                     || permitsMember(event.getFrontierAfter());
         }
         return getSetting(event.getFrontierBefore()) == HistoryVisibility.WORLD_READABLE
                 || getSetting(event.getFrontierAfter()) == HistoryVisibility.WORLD_READABLE;
+    }
+
+    private boolean isInRange(StoredEvent event) {
+        if (departure == null) {
+            return isJoined();
+        }
+        return followsLog
+                ? event.getPosition() <= departure.position()
+                : ancestry.isInPast(room, event, departure.position());
     }
 
     private boolean permitsMember(int frontier) {

@@ -60,7 +60,7 @@ public final class RoomView {
 
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
-        return new ReadAccess(room, ancestry, userId, restricted);
+        return new ReadAccess(room, ancestry, userId, restricted, false);
     }
 
     /** Returns the event at {@code position} as a timeline shows it, or null if it is never shown. */

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
@@ -131,8 +132,11 @@ final class SyncBatch {
     }
 
     private void planRoom(Room room) {
-        RoomReader reader = services.openReader(viewer, room);
-        ReadAccess access = reader.access();
+        RoomView view = services.views().getView(room);
+        ReadAccess access = isInitial
+                ? view.getAccess(viewer.userId())
+                : view.getAccess(viewer.userId()).extendToLogPrefix();
+        RoomReader reader = new RoomReader(services, viewer, view, access);
         RoomCursor cursor = since.cursors().get(room.getNumber());
         StateEvent join = access.findLatestJoin();
         if (join != null) {
@@ -215,7 +219,8 @@ final class SyncBatch {
             }
         }
         invites.getEndedRoomIds().stream()
-                .filter(roomId -> !memberRoomIds.contains(roomId))
+                .filter(roomId ->
+                        !memberRoomIds.contains(roomId) && options.room().acceptsRoom(roomId))
                 .forEach(this::closeRoom);
     }
 

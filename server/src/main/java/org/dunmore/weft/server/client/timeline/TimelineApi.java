@@ -10,6 +10,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.Router;
+import org.dunmore.weft.server.storage.CommitGate;
 
 /** The reading half of the Matrix client API (docs/history.md). Create it before the server receives any event. */
 public final class TimelineApi {
@@ -42,7 +43,10 @@ public final class TimelineApi {
         context.gateway().addInviteListener(sync::wakeUser);
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(
-                        this::indexLargeBacklogs, INDEX_PERIOD_SECONDS, INDEX_PERIOD_SECONDS, TimeUnit.SECONDS);
+                        () -> indexLargeBacklogs(context.commitGate()),
+                        INDEX_PERIOD_SECONDS,
+                        INDEX_PERIOD_SECONDS,
+                        TimeUnit.SECONDS);
     }
 
     public void addRoutes(Router router) {
@@ -80,9 +84,9 @@ public final class TimelineApi {
         return view.getAccess(userId).canSee(position) && view.showEvent(position, view.createDependencies()) != null;
     }
 
-    private void indexLargeBacklogs() {
+    private void indexLargeBacklogs(CommitGate commitGate) {
         for (Room room : services.rooms().getRooms()) {
-            if (room.getLength() > MAX_IDLE_ORDER_BACKLOG) {
+            if (room.getLength() > MAX_IDLE_ORDER_BACKLOG && commitGate.isStorageAvailable()) {
                 HistoryOrder order = services.views().getView(room).getOrder();
                 if (order.getBacklog() > MAX_IDLE_ORDER_BACKLOG) {
                     var _ = services.workQueue().runSlices(() -> order.indexSlice() ? order : null);

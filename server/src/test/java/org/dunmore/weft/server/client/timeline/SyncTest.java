@@ -209,6 +209,23 @@ class SyncTest extends TwoServerRoom {
     }
 
     @Test
+    void rejoinDuringTheBacklogOfAKickLeavesNoGap() {
+        SyncClient client = new SyncClient(carol, room);
+        List<String> expected = new ArrayList<>(bob.sendTexts(room, "concurrent", 5));
+        expected.addAll(alice.sendTexts(room, "x".repeat(60_000), 40));
+        creator.setMembership(room, carol, "leave");
+        heal();
+        client.syncOnce();
+        assertThat(client.section).isEqualTo("join");
+        carol.join(room);
+        client.catchUp();
+
+        assertThat(client.getTexts().equals(expected)).isTrue();
+        assertThat(client.limitedCount).isZero();
+        client.assertStateIsCurrent();
+    }
+
+    @Test
     void largeStateArrivesOverSeveralResponses() {
         for (int index = 0; index < 60; index++) {
             creator.setState(room, "org.example.note", "key" + index, "{'text':'" + "x".repeat(60_000) + "'}");
