@@ -4,11 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -81,7 +77,8 @@ public final class Accounts {
     void requireRegistrable(String userId) {
         requireUnused(userId);
         if (!context.gateway().getInvites(userId).isEmpty()
-                || context.rooms().getRooms().stream().anyMatch(room -> namesUser(room, userId))) {
+                || context.rooms().getRooms().stream()
+                        .anyMatch(room -> room.getStateGraph().namesUser(userId))) {
             throw new MatrixException(
                     400, "M_USER_IN_USE", "stored history names " + userId + ", so only the operator can create it");
         }
@@ -126,12 +123,5 @@ public final class Accounts {
         if (hasUser(userId)) {
             throw new MatrixException(400, "M_USER_IN_USE", "user " + userId + " already exists");
         }
-    }
-
-    private static boolean namesUser(Room room, String userId) {
-        RoomState state = room.getCurrentState();
-        PowerLevels levels = state.getPowerLevels();
-        return state.getMembership(userId) != Membership.NONE
-                || levels.getUserLevel(userId) != levels.getDefaultUserLevel();
     }
 }

@@ -88,6 +88,10 @@ public final class RoomAccess {
         if (type.isEmpty()) {
             throw MatrixException.invalidParameter("the event type must not be empty");
         }
+        if (type.equals("m.room.encryption") && stateKey != null) {
+            // This event cannot be undone, and without key exchange nobody could read the room's later messages.
+            throw MatrixException.forbidden("this server does not offer end-to-end encryption");
+        }
         byte[] encodedContent = JsonFields.serialize(content);
         JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
         JsonFields.requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);

@@ -35,10 +35,9 @@ final class RoomPlan {
     private static final String TRUSTED_PRESET = "trusted_private_chat";
     private static final String PUBLIC_PRESET = "public_chat";
     private static final List<String> PRESETS = List.of("private_chat", TRUSTED_PRESET, PUBLIC_PRESET);
-    /** Encryption needs the level of a tombstone, which only creators have, because this server does not offer it. */
     private static final byte[] DEFAULT_POWER_LEVELS = """
             {"users":{},"users_default":0,"events":{"m.room.name":50,"m.room.avatar":50,"m.room.canonical_alias":50,
-            "m.room.power_levels":100,"m.room.history_visibility":100,"m.room.encryption":150,"m.room.tombstone":150},
+            "m.room.power_levels":100,"m.room.history_visibility":100,"m.room.tombstone":150},
             "events_default":0,"state_default":50,"ban":50,"kick":50,"redact":50,"invite":0}""".getBytes(UTF_8);
 
     private final String creator;

@@ -1,0 +1,64 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+
+class CapabilityTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.register("amal");
+
+    @Test
+    void startUpRequestsOfRealClientsSucceed() {
+        assertThat(amal.get("/_matrix/client/versions")
+                        .assertOk()
+                        .get("versions")
+                        .toString())
+                .contains("\"v1.1\"");
+        assertThat(amal.get("/login").assertOk().at("/flows/0/type").stringValue())
+                .isEqualTo("m.login.password");
+        assertThat(amal.get("/_matrix/client/r0/pushrules/").assertOk().has("global"))
+                .isTrue();
+        assertThat(amal.get("/capabilities")
+                        .assertOk()
+                        .at("/capabilities/m.room_versions/default")
+                        .stringValue())
+                .isEqualTo("12");
+        assertThat(amal.post("/keys/upload", "{'one_time_keys':{'a':1,'b':2}}")
+                        .assertOk()
+                        .at("/one_time_key_counts/signed_curve25519")
+                        .intValue())
+                .isEqualTo(2);
+        amal.post("/keys/query", "{}").assertBody("{'device_keys':{},'failures':{}}");
+        amal.get("/room_keys/version").assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    void attachmentsEncryptionAndPushAreDeclaredAbsent() {
+        amal.get("/.well-known/matrix/client")
+                .assertBody(
+                        "{'m.homeserver':{'base_url':'http://a.test'},'io.element.e2ee':{'default':false,'force_disable':true}}");
+        amal.get("/_matrix/client/v1/media/config").assertBody("{'m.upload.size':0}");
+        amal.post("/_matrix/media/r0/upload", "data").assertError(403, "M_FORBIDDEN");
+        amal.get("/pushers").assertBody("{'pushers':[]}");
+        amal.post("/pushers/set", "{}").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void encryptionCannotBeEnabled() {
+        String content = "{'algorithm':'m.megolm.v1.aes-sha2'}";
+        amal.put("/rooms/" + amal.createRoom("{}") + "/state/m.room.encryption", content)
+                .assertError(403, "M_FORBIDDEN");
+        amal.post("/createRoom", "{'initial_state':[{'type':'m.room.encryption','content':" + content + "}]}")
+                .assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void webClientServesNoOtherResource() {
+        for (String name : List.of("missing.js", "..%2Fsimplelogger.properties", "..%2Fweb%2Fmain.js")) {
+            amal.get("/_weft/web/" + name).assertError(404, "M_NOT_FOUND");
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Data that one request stores and {@code /sync} returns. */
+class UserDataTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.register("amal");
+    private final User bo = server.register("bo");
+    private final String roomId = amal.createRoom("{'preset':'public_chat'}");
+    private final String roomPath = "/rooms/" + roomId;
+    private final String userPath = "/user/" + amal.id;
+
+    @BeforeEach
+    void joinRoom() {
+        bo.join(roomId).assertOk();
+    }
+
+    @Test
+    void storedFilterIsPrivateAndLimitsTheSync() {
+        String filter = "{'room':{'timeline':{'limit':2}}}";
+        String filterId = amal.post(userPath + "/filter", filter).getString("filter_id");
+        assertThat(amal.post(userPath + "/filter", filter).getString("filter_id"))
+                .isEqualTo(filterId);
+        amal.get(userPath + "/filter/" + filterId).assertBody(filter);
+        bo.get(userPath + "/filter/" + filterId).assertError(403, "M_FORBIDDEN");
+        bo.get("/user/" + bo.id + "/filter/" + filterId).assertError(404, "M_NOT_FOUND");
+        assertThat(getJoinedRoom(amal.get("/sync?filter=" + filterId)).at("/timeline/events"))
+                .hasSize(2);
+    }
+
+    @Test
+    void accountDataWakesASyncAndSurvivesARestart() {
+        amal.put(userPath + "/account_data/old", "{}").assertOk();
+        CompletableFuture<Reply> poll = amal.startRequest("GET", "/sync?timeout=50000&since=" + getSyncToken(amal), "");
+        amal.put(userPath + "/account_data/theme", "{'dark':true}").assertOk();
+        assertThat(poll.join().assertOk().at("/account_data/events").toString())
+                .isEqualTo("[{\"type\":\"theme\",\"content\":{\"dark\":true}}]");
+
+        server.restart();
+        assertThat(amal.get("/sync").assertOk().at("/account_data/events")).hasSize(2);
+        assertThat(bo.get("/sync").assertOk().at("/account_data/events")).isEmpty();
+        amal.get(userPath + "/account_data/theme").assertBody("{'dark':true}");
+        amal.get(userPath + roomPath + "/account_data/theme").assertError(404, "M_NOT_FOUND");
+        bo.get(userPath + "/account_data/theme").assertError(403, "M_FORBIDDEN");
+        amal.put(userPath + roomPath + "/account_data/m.fully_read", "{}").assertError(405, "M_BAD_JSON");
+    }
+
+    @Test
+    void tagsAreRoomAccountData() {
+        String tagsPath = userPath + roomPath + "/tags";
+        amal.put(tagsPath + "/m.favourite", "{'order':0.5}").assertOk();
+        amal.put(tagsPath + "/u.work", "{}").assertOk();
+        amal.delete(tagsPath + "/u.work", "").assertOk();
+        amal.get(tagsPath).assertBody("{'tags':{'m.favourite':{'order':0.5}}}");
+        assertThat(getJoinedRoom(amal.get("/sync"))
+                        .at("/account_data/events/0/type")
+                        .stringValue())
+                .isEqualTo("m.tag");
+    }
+
+    @Test
+    void receiptsOnlyAdvanceAndPrivateOnesStayPrivate() {
+        List<String> eventIds = Stream.of("one", "two", "three")
+                .map(text -> bo.sendText(roomId, text).getString("event_id"))
+                .toList();
+        assertThat(getUnreadCount()).isEqualTo(3);
+        amal.post(roomPath + "/receipt/m.read/" + eventIds.get(1), "{}").assertOk();
+        amal.post(roomPath + "/receipt/m.read/" + eventIds.get(0), "{}").assertOk();
+        assertThat(getUnreadCount()).isEqualTo(1);
+        amal.post(
+                        roomPath + "/read_markers",
+                        "{'m.fully_read':'%1$s','m.read.private':'%1$s'}".formatted(eventIds.get(2)))
+                .assertOk();
+
+        server.restart();
+        assertThat(getUnreadCount()).isZero();
+        amal.get(userPath + roomPath + "/account_data/m.fully_read")
+                .assertBody("{'event_id':'" + eventIds.get(2) + "'}");
+        assertThat(getJoinedRoom(bo.get("/sync"))
+                        .at("/ephemeral/events/0/content")
+                        .propertyNames())
+                .containsExactly(eventIds.get(1));
+        assertThat(getJoinedRoom(amal.get("/sync")).at("/ephemeral/events/0/content"))
+                .hasSize(2);
+        amal.post(roomPath + "/receipt/m.other/" + eventIds.get(0), "{}").assertError(400, "M_INVALID_PARAM");
+    }
+
+    @Test
+    void onlyTheSendingDeviceSeesTheTransactionId() {
+        User otherDevice = server.toUser(logInAgain());
+        User sendingDevice = server.toUser(server.logIn("amal", "secret"));
+        String eventId =
+                sendingDevice.put(roomPath + "/send/m.room.message/t%2F1", "{}").getString("event_id");
+        assertThat(Stream.of(sendingDevice, otherDevice, bo)
+                        .map(user -> user.get(roomPath + "/event/" + eventId)
+                                .assertOk()
+                                .at("/unsigned/transaction_id")
+                                .stringValue("")))
+                .containsExactly("t/1", "", "");
+    }
+
+    @Test
+    void forgottenRoomStaysHiddenUntilTheNextJoin() {
+        String messagesPath = roomPath + "/messages?dir=b";
+        bo.post(roomPath + "/leave", "{}").assertOk();
+        bo.get(messagesPath).assertOk();
+        bo.post(roomPath + "/forget", "{}").assertOk();
+        amal.changeMembership(roomId, "ban", bo.id).assertOk();
+        amal.changeMembership(roomId, "unban", bo.id).assertOk();
+        bo.get(messagesPath).assertError(403, "M_FORBIDDEN");
+        bo.join(roomId).assertOk();
+        bo.post(roomPath + "/leave", "{}").assertOk();
+        bo.get(messagesPath).assertOk();
+    }
+
+    private Reply logInAgain() {
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "secret"))
+                .join();
+        return server.logIn("amal", "secret");
+    }
+
+    private int getUnreadCount() {
+        return getJoinedRoom(amal.get("/sync"))
+                .at("/unread_notifications/notification_count")
+                .intValue();
+    }
+
+    private JsonNode getJoinedRoom(Reply sync) {
+        return sync.assertOk().at("/rooms/join").path(roomId);
+    }
+
+    private static String getSyncToken(User user) {
+        return user.get("/sync").getString("next_batch");
+    }
+}
