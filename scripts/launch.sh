@@ -23,7 +23,8 @@ options=(
 
 case ${1-} in
   demo | cluster | scenario | simulate)
-    exec "$JAVA_HOME/bin/java" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
+    # A pause of the load generator would count as latency of the servers.
+    exec "$JAVA_HOME/bin/java" -XX:+UseZGC "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
   prepare)
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
@@ -39,8 +40,8 @@ case ${1-} in
     ;;
 esac
 [[ ! -f $cache_file ]] || options=("-XX:AOTCache=$cache_file" "${options[@]}")
-# Each further malloc arena keeps its own freed memory resident.
-export MALLOC_ARENA_MAX=2
+# Freed memory stays resident in each further malloc arena, and in any block below the threshold, which would else grow.
+export MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=262144
 if [[ -n ${WEFT_LAB_MAIN-} ]]; then
   options+=(-cp "$lab_classpath" "$WEFT_LAB_MAIN")
 else

@@ -36,7 +36,7 @@ public final class Database implements AutoCloseable {
     // Native memory is at most MEMTABLE_BYTES x MAX_MEMTABLE_COUNT + BLOCK_CACHE_BYTES, plus indexes and filters.
     private static final int MEMTABLE_BYTES = 4 << 20;
     private static final int MAX_MEMTABLE_COUNT = 3;
-    private static final int BLOCK_CACHE_BYTES = 4 << 20;
+    private static final int BLOCK_CACHE_BYTES = 2 << 20;
 
     /** Larger values go to blob files, which compaction does not rewrite. */
     private static final int MIN_BLOB_BYTES = 4096;
@@ -197,6 +197,7 @@ public final class Database implements AutoCloseable {
                 .setCreateIfMissing(true)
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+                .setLevel0FileNumCompactionTrigger(8)
                 .setTargetFileSizeBase(8 << 20)
                 .setMaxBytesForLevelBase(32 << 20)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)

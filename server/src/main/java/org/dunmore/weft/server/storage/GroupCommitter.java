@@ -33,7 +33,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     private static final int EAGER_BATCH_BYTES = 512 << 10;
 
     /** With this much waiting behind a running commit, the event loop blocks until the disk has taken that commit. */
-    private static final int MAX_PENDING_BYTES = 8 << 20;
+    private static final int MAX_PENDING_BYTES = 4 << 20;
 
     private static final CompletableFuture<Void> DURABLE = CompletableFuture.completedFuture(null);
 
