@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to answer a sync request: what the client lacks, up to the limits of one response. */
 final class SyncBatch {
-    /** About 1,500 messages, which take a few milliseconds to render and 5 s to send at 256 kbit/s. */
+    /** About 1,500 messages, which take 5 s to send compressed at 256 kbit/s. */
     private static final int PAGE_BYTES = 512 << 10;
 
     /** Rooms that are new to the client wait for the next response once this size or time is reached. */
     private static final int WINDOW_BYTES = 2 << 20;
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    
 
     private final TimelineServices services;
     private final Viewer viewer;
@@ -174,7 +174,7 @@ final class SyncBatch {
             update.readPage(
                     page.cursor,
                     Math.max(0, PAGE_BYTES - byteCount) / remainingCount--,
-                    startNanos + PAGE_NANOS,
+                    startNanos + WorkQueue.TURN_NANOS,
                     since.replayTimestamp() > 0);
             update.readUserData(page.streamPosition);
             addUpdate(page.reader, update);

@@ -17,9 +17,9 @@ public final class TimelineApi {
     private static final String ROOM_PATH = "/_matrix/client/v3/rooms/{roomId}";
 
     /** Above this backlog the history order is indexed without a request, so that no request waits for long. */
-    private static final int MAX_IDLE_ORDER_BACKLOG = 100_000;
+    private static final int MAX_IDLE_ORDER_BACKLOG = 4096;
 
-    /** Longer than most heals, which the indexing must not slow down. */
+    /** Much longer than a heal, so that the two seldom coincide. */
     private static final int INDEX_PERIOD_SECONDS = 60;
 
     private final TimelineServices services;

@@ -51,7 +51,7 @@ public final class OrderBenchmark {
                 (index, origin) -> splitMillis + SIDE_LENGTH + index / 2 + origin * 60_000L,
                 0);
         measureIndexing("clocks up to 150 minutes apart");
-        bench.appendEvents(bench.getTipIds(), 20_000, 0, 1, (_, _) -> random.nextLong(1L << 52), 60);
+        bench.appendEvents(bench.getTipIds(), 5000, 0, 1, (_, _) -> random.nextLong(1L << 52), 60);
         measureIndexing("random timestamps, 60 old parents");
     }
 
