@@ -32,7 +32,6 @@ final class SyncBatch {
     private static final int WINDOW_BYTES = 2 << 20;
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    
 
     private final TimelineServices services;
     private final Viewer viewer;
