@@ -1,7 +1,7 @@
 // Compares what clients sent with what the exports hold.
 import { join } from "node:path";
 import { isSentContent } from "./client-content.js";
-import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
+import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { formatId, parseEventId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
 import { overlapsAny } from "./run.js";
@@ -106,7 +106,7 @@ class SendChecker {
     const room = rooms[send.room];
     // After a disk loss, a server can lack the sender's join.
     const hasLostDisk = run.servers[send.server].diskLosses.some((loss) => loss.endMs <= send.completed_ms);
-    if (send.state_key !== undefined || hasLostDisk || !run.isConverged) return;
+    if (send.state_key !== undefined || send.type === REDACTION || hasLostDisk || !run.isConverged) return;
     const key = `${send.room} ${send.sender} ${send.type}`;
     const isPossible = this.#possibleRefusals.get(key) ?? isRefusalPossible(room, send);
     this.#possibleRefusals.set(key, isPossible);
