@@ -44,4 +44,9 @@ Seals, bans and demotions need "is E in the past of X" for many X; one backward 
 ## Result
 
 The server and the checker agreed on every verdict, state digest, history order and ban label of `smoke`, `faults` (4,411 state
-events, 1,116 labels) and `heal-pair` (77,230 labels).
+events, 1,116 labels) and `heal-pair` (77,230 labels). No scenario sent redactions or manual seals, so I added them to the runner
+for one `smoke` run at 15% state changes: the two agreed on 89 redacted events, 209 void events and 77 synthetic deliveries.
+A `hostile` run did not converge, so only its verdicts and timelines were compared (1,435 forks, 38 inert events).
+
+Five bugs planted in the resolver (no conflicted subgraph, no auth difference, no auth chain in step 1, no mainline depth,
+reversed power order) each failed `test/state.test.js`.
