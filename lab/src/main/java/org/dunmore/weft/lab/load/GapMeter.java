@@ -24,7 +24,24 @@ public final class GapMeter {
             long bodyBytes,
             long compressedBodyBytes,
             long liveEventCount,
-            int straddlingRoomCount) {}
+            int straddlingRoomCount) {
+        private static final int COPY_BYTES_PER_EVENT = 18;
+        private static final double PERMITTED_COPIES = 1.25;
+        private static final int PERMITTED_BYTES_PER_ROOM = 5000;
+        private static final int PERMITTED_BYTES_PER_LIVE_EVENT = 500;
+
+        /** Returns the limit on the size of one copy. */
+        public long getCopyBytes() {
+            return compressedBodyBytes + COPY_BYTES_PER_EVENT * missingEventCount;
+        }
+
+        /** Returns the limit on the bytes over a healed link. */
+        public double getPermittedBytes() {
+            return PERMITTED_COPIES * getCopyBytes()
+                    + PERMITTED_BYTES_PER_ROOM * straddlingRoomCount
+                    + PERMITTED_BYTES_PER_LIVE_EVENT * liveEventCount;
+        }
+    }
 
     private final Population population;
     private final ByteArrayOutputStream block = new ByteArrayOutputStream();
@@ -46,7 +63,7 @@ public final class GapMeter {
         straddlingRooms.or(dividedRooms);
     }
 
-    synchronized void recordEvent(int room, String body) {
+    public synchronized void recordEvent(int room, String body) {
         if (dividedRooms.get(room)) {
             missingEventCount++;
             block.writeBytes((body + "\n").getBytes(UTF_8));

@@ -98,7 +98,7 @@ public final class Topology {
     }
 
     /** Returns whether some pair of servers is linked here and not in {@code earlier}. */
-    boolean hasLinkAbsentFrom(Topology earlier) {
+    public boolean hasLinkAbsentFrom(Topology earlier) {
         return available.stream()
                 .anyMatch(first -> available.stream()
                         .anyMatch(second -> isLinked(first, second) && !earlier.isLinked(first, second)));

@@ -5,10 +5,10 @@ import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /** Draws indexes in proportion to their weights. */
-final class WeightedSampler {
+public final class WeightedSampler {
     private final double[] cumulativeWeights;
 
-    WeightedSampler(int count, IntToDoubleFunction getWeight) {
+    public WeightedSampler(int count, IntToDoubleFunction getWeight) {
         cumulativeWeights = new double[count];
         Arrays.setAll(cumulativeWeights, i -> (i == 0 ? 0 : cumulativeWeights[i - 1]) + getWeight.applyAsDouble(i));
     }
@@ -17,7 +17,7 @@ final class WeightedSampler {
         return new WeightedSampler(count, rank -> Math.pow(rank + 1, -exponent));
     }
 
-    int drawIndex(RandomGenerator random) {
+    public int drawIndex(RandomGenerator random) {
         double total = cumulativeWeights[cumulativeWeights.length - 1];
         int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(total));
         return index >= 0 ? index : -index - 1;

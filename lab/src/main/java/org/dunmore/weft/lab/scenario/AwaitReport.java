@@ -25,11 +25,6 @@ record AwaitReport(
     /** Polling starts with the step, so a convergence found this soon after it may have happened long before. */
     private static final long FIRST_POLL_MICROS = 5_000_000;
 
-    private static final int COPY_BYTES_PER_EVENT = 18;
-    private static final double PERMITTED_COPIES = 1.25;
-    private static final int PERMITTED_BYTES_PER_ROOM = 5000;
-    private static final int PERMITTED_BYTES_PER_LIVE_EVENT = 500;
-
     /** {@code contactBytes} also counts the earlier heals since the previous await. Both are 0 without a heal. */
     record HostFigures(UsageMeter.Usage usage, GapMeter.Gap gap, long cutBytes, long contactBytes) {}
 
@@ -41,14 +36,20 @@ record AwaitReport(
         return hosts.stream().map(HostFigures::gap).mapToLong(getValue).sum();
     }
 
-    private long getCopyBytes() {
-        return sumGaps(gap -> gap.compressedBodyBytes() + COPY_BYTES_PER_EVENT * gap.missingEventCount());
+    /** Returns the gap of all hosts. Each of them counts every straddling room. */
+    private GapMeter.Gap getGap() {
+        return new GapMeter.Gap(
+                sumGaps(GapMeter.Gap::missingEventCount),
+                sumGaps(GapMeter.Gap::bodyBytes),
+                sumGaps(GapMeter.Gap::compressedBodyBytes),
+                sumGaps(GapMeter.Gap::liveEventCount),
+                hosts.getFirst().gap.straddlingRoomCount());
     }
 
     /** Describes how the await broke P4's time bound, if it did. The slowest link is assumed to carry the whole gap. */
     Optional<String> describeLateConvergence(List<Link> links) {
         double boundSeconds = links.stream()
-                .mapToDouble(link -> SLOW_LINK_FACTOR * getCopyBytes() * 8 / (link.megabitsPerSecond() * 1e6)
+                .mapToDouble(link -> SLOW_LINK_FACTOR * getGap().getCopyBytes() * 8 / (link.megabitsPerSecond() * 1e6)
                         + SLOW_LINK_EXTRA_SECONDS)
                 .reduce(PROMISED_SECONDS, Math::max);
         return getSeconds() > boundSeconds && servers.endMicros() - stepStartMicros > FIRST_POLL_MICROS
@@ -70,9 +71,7 @@ record AwaitReport(
                 .put("body_bytes", sumGaps(GapMeter.Gap::bodyBytes))
                 .put("body_bytes_compressed", sumGaps(GapMeter.Gap::compressedBodyBytes));
         if (contactBytes > 0) {
-            double permittedBytes = PERMITTED_COPIES * getCopyBytes()
-                    + PERMITTED_BYTES_PER_ROOM * hosts.getFirst().gap.straddlingRoomCount()
-                    + PERMITTED_BYTES_PER_LIVE_EVENT * sumGaps(GapMeter.Gap::liveEventCount);
+            double permittedBytes = getGap().getPermittedBytes();
             json.put(
                             "cut_bytes",
                             hosts.stream().mapToLong(HostFigures::cutBytes).sum())

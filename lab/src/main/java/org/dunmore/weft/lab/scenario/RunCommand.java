@@ -18,7 +18,6 @@ import org.dunmore.weft.lab.network.Commands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -114,12 +113,7 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private Scenario readScenario() throws IOException {
-        Scenario scenario;
-        try {
-            scenario = ScenarioParser.parseScenario(Files.readString(scenarioFile));
-        } catch (IllegalArgumentException | JacksonException exception) {
-            throw new IllegalArgumentException(scenarioFile + ": " + exception.getMessage(), exception);
-        }
+        Scenario scenario = ScenarioParser.readScenario(scenarioFile);
         ClusterSpec spec = scenario.cluster();
         if (hosts.isEmpty() ? hostIndex != -1 : hostIndex < 0 || hostIndex >= hosts.size()) {
             throw new IllegalArgumentException(

@@ -3,5 +3,8 @@ package org.dunmore.weft.lab.scenario;
 import picocli.CommandLine.Command;
 
 /** {@code ./weft scenario}. */
-@Command(name = "scenario", description = "Runs scenario files on real servers.", subcommands = RunCommand.class)
+@Command(
+        name = "scenario",
+        description = "Runs scenario files.",
+        subcommands = {RunCommand.class, BenchmarkCommand.class})
 public final class ScenarioCommand {}

@@ -1,5 +1,8 @@
 package org.dunmore.weft.lab.scenario;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,6 +20,7 @@ import org.dunmore.weft.lab.load.RoomClass;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Traffic;
 import org.dunmore.weft.lab.network.Link;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -59,6 +63,14 @@ final class ScenarioParser {
                         "clock_skew_s",
                         "steps");
         serverCount = root.getField("servers").getInt(1, MAX_SERVERS);
+    }
+
+    static Scenario readScenario(Path file) throws IOException {
+        try {
+            return parseScenario(Files.readString(file));
+        } catch (IllegalArgumentException | JacksonException exception) {
+            throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+        }
     }
 
     static Scenario parseScenario(String json) {

@@ -43,6 +43,8 @@ final class PromiseChecker {
 
     private record Story(SimulatedServer server, byte[] stateDigest, byte[] historyDigest) {}
 
+    boolean checksEvents = true;
+
     private final Map<String, SimulatedServer> serversByName = new HashMap<>();
     private final Map<SimulatedServer, List<Confirmation>> confirmations = new HashMap<>();
     private final Map<EventId, KnownEvent> knownEvents = new HashMap<>();
@@ -54,6 +56,9 @@ final class PromiseChecker {
         serversByName.put(server.getName(), server);
         for (Confirmation confirmation : confirmations.getOrDefault(server, List.of())) {
             require(server.hasEvent(confirmation.roomId, confirmation.eventId), "P1: %s lost %s", server, confirmation);
+        }
+        if (!checksEvents) {
+            return;
         }
         Map<RoomId, Integer> checkedLengths = new HashMap<>();
         RoomRegistry rooms = process.getNode().getRooms();

@@ -11,11 +11,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -26,7 +24,6 @@ import picocli.CommandLine.Option;
         name = "simulate",
         description = "Runs servers under random faults in simulated time, and checks the promises.")
 public final class SimulateCommand implements Callable<Integer> {
-    private static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.org.dunmore.weft.federation";
     private static final Pattern SEED_RANGE = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
 
     private static final class Selection {
@@ -60,7 +57,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        System.setProperty(LOG_LEVEL_PROPERTY, printsFrames ? "debug" : "error");
+        Simulation.setDebugLog(printsFrames);
         if (selection.range == null) {
             replaySeed(selection.seed);
         } else {
@@ -84,8 +81,7 @@ public final class SimulateCommand implements Callable<Integer> {
         Simulation simulation = run.getSimulation();
         simulation.setTraceOutput(System.out::println);
         if (printsFrames) {
-            simulation.addFrameListener((source, target, frame) ->
-                    simulation.trace(() -> source + " > " + target + " " + describeFrame(frame)));
+            simulation.traceFrames();
         }
         runSeed(seed, run).ifPresent(failure -> {
             simulation.getServers().stream()
@@ -160,14 +156,6 @@ public final class SimulateCommand implements Callable<Integer> {
                         body.type(),
                         body.isState() ? body.stateKey() + " " + new String(body.content(), UTF_8) : ""));
             }
-        }
-    }
-
-    private static String describeFrame(byte[] frame) {
-        try {
-            return MessageCodec.decode(frame).toString();
-        } catch (MalformedDataException e) {
-            return "malformed frame: " + e.getMessage();
         }
     }
 }

@@ -35,6 +35,7 @@ public final class SimulatedServer {
     private @Nullable Function<ServerProcess, Protocol> protocolWrapper;
     private @Nullable List<SimulatedServer> seeds;
     private String site = "";
+    private NodeSettings.Design design = NodeSettings.Design.TREE;
     private boolean metered;
     private boolean behindNat;
     private boolean powered = true;
@@ -66,6 +67,10 @@ public final class SimulatedServer {
 
     public void setSite(String site) {
         this.site = site;
+    }
+
+    public void setDesign(NodeSettings.Design design) {
+        this.design = design;
     }
 
     public void setMetered(boolean metered) {
@@ -143,7 +148,8 @@ public final class SimulatedServer {
                 behindNat ? List.of() : List.of(getAddress()),
                 site,
                 metered,
-                seedServers.stream().map(SimulatedServer::getAddress).toList());
+                seedServers.stream().map(SimulatedServer::getAddress).toList(),
+                design);
         powered = true;
         process = new ServerProcess(simulation, this, store, settings);
         simulation.checker.watchProcess(process);

@@ -10,8 +10,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,11 @@ public final class Simulation {
     /** Returns the default user of a server. */
     public SimulatedUser getUser(int serverIndex) {
         return getServer(serverIndex).getUser("u0");
+    }
+
+    /** Omits the checks of each stored event on servers that start later. They cost more than a bulk import. */
+    public void disableEventChecks() {
+        checker.checksEvents = false;
     }
 
     public void addFrameListener(FrameListener listener) {
@@ -154,11 +161,29 @@ public final class Simulation {
                         <= 1;
     }
 
-    void setTraceOutput(Consumer<String> output) {
+    public void setTraceOutput(Consumer<String> output) {
         traceOutput = output;
     }
 
-    void trace(Supplier<String> line) {
+    /** Adds every frame to the trace. */
+    public void traceFrames() {
+        addFrameListener((source, target, frame) -> trace(() -> source + " > " + target + " " + describeFrame(frame)));
+    }
+
+    /** Selects the debug log of all servers, or only their errors. Call it before the first server starts. */
+    public static void setDebugLog(boolean enabled) {
+        System.setProperty("org.slf4j.simpleLogger.log.org.dunmore.weft.federation", enabled ? "debug" : "error");
+    }
+
+    private static String describeFrame(byte[] frame) {
+        try {
+            return MessageCodec.decode(frame).toString();
+        } catch (MalformedDataException e) {
+            return "malformed frame: " + e.getMessage();
+        }
+    }
+
+    public void trace(Supplier<String> line) {
         if (traceOutput != null) {
             traceOutput.accept(String.format(
                     Locale.ROOT, "%8d %s", getNowMillis(), line.get().replace(".weft.test", "")));

@@ -1,0 +1,83 @@
+package org.dunmore.weft.lab.scenario;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.lab.simulator.SimulatedNetwork;
+import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.dunmore.weft.lab.simulator.Simulation;
+
+/** Counts the traffic between groups of simulated servers: the sites that links join, or else the sides of a cut. */
+final class SimulatedBoundary implements Simulation.FrameListener {
+    /** A direction of a connection across the boundary. */
+    record Transfer(SimulatedServer source, SimulatedServer fetcher) {}
+
+    private final SimulatedNetwork network;
+    private final List<List<SimulatedServer>> groups;
+    private final Map<SimulatedServer, Integer> groupIndexes = new HashMap<>();
+    private final Map<Transfer, Long> packBytes = new LinkedHashMap<>();
+    private final Map<String, Long> frameBytesByType = new TreeMap<>();
+    private final long startByteCount;
+    private final long startHandshakeCount;
+
+    SimulatedBoundary(SimulatedNetwork network, List<List<SimulatedServer>> groups) {
+        this.network = network;
+        this.groups = groups;
+        for (int index = 0; index < groups.size(); index++) {
+            for (SimulatedServer server : groups.get(index)) {
+                groupIndexes.put(server, index);
+            }
+        }
+        startByteCount = sumPairs(network::countBytes);
+        startHandshakeCount = sumPairs(network::countHandshakes);
+    }
+
+    @Override
+    public void onFrame(SimulatedServer source, SimulatedServer target, byte[] frame) {
+        if (source.isHonest() && !Objects.equals(groupIndexes.get(source), groupIndexes.get(target))) {
+            Message message = MessageCodec.decode(frame);
+            frameBytesByType.merge(message.getClass().getSimpleName(), (long) frame.length, Long::sum);
+            if (message instanceof PackChunk chunk) {
+                packBytes.merge(new Transfer(source, target), (long) chunk.bytes().length, Long::sum);
+            }
+        }
+    }
+
+    long countBytes() {
+        return sumPairs(network::countBytes) - startByteCount;
+    }
+
+    long countHandshakes() {
+        return sumPairs(network::countHandshakes) - startHandshakeCount;
+    }
+
+    /** Returns the bytes that honest servers sent, by message type. */
+    Map<String, Long> getFrameBytesByType() {
+        return frameBytesByType;
+    }
+
+    /** Returns the transfers that have carried at least {@code minBytes} of packs. */
+    List<Transfer> findTransfers(long minBytes) {
+        return packBytes.entrySet().stream()
+                .filter(entry -> entry.getValue() >= minBytes)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private long sumPairs(ToLongBiFunction<List<SimulatedServer>, List<SimulatedServer>> getCount) {
+        long sum = 0;
+        for (List<SimulatedServer> sources : groups) {
+            for (List<SimulatedServer> targets : groups) {
+                sum += sources.equals(targets) ? 0 : getCount.applyAsLong(sources, targets);
+            }
+        }
+        return sum;
+    }
+}
