@@ -18,6 +18,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.fanout.DirectDissemination;
 import org.dunmore.weft.federation.fanout.MemberAudit;
+import org.dunmore.weft.federation.fanout.RelayDissemination;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.gateway.HandOvers;
 import org.dunmore.weft.federation.gateway.HolderCounter;
@@ -88,6 +89,7 @@ public final class Node implements Protocol, RoomGateway {
                 peers,
                 replica -> switch (settings.design()) {
                     case TREE -> new TreeDissemination(context, peers, replica);
+                    case RELAY -> new RelayDissemination(context, peers, replica);
                     case DIRECT -> new DirectDissemination(context, peers, replica);
                 },
                 handOvers::startHandOver);

@@ -14,6 +14,7 @@ public record NodeSettings(List<String> addresses, String site, boolean metered,
     /** The ways to move events among a room's servers. */
     public enum Design {
         TREE,
+        RELAY,
         DIRECT
     }
 

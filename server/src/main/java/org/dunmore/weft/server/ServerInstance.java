@@ -133,9 +133,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                         federation.site(),
                         federation.metered(),
                         federation.seeds(),
-                        federation.dissemination().equals("direct")
-                                ? NodeSettings.Design.DIRECT
-                                : NodeSettings.Design.TREE),
+                        federation.dissemination()),
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom());

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.fanout;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.dunmore.weft.core.graph.Origin;
@@ -19,14 +20,14 @@ import org.dunmore.weft.federation.wire.Message.Push;
 import org.dunmore.weft.federation.wire.PackCodec;
 
 /** Every origin connects to every member and pushes its own events. Each server fetches a gap for itself. */
-public final class DirectDissemination implements Dissemination {
+public class DirectDissemination implements Dissemination {
     private static final long ANNOUNCE_INTERVAL_MILLIS = 2000;
     private static final long REPAIR_DELAY_MILLIS = 1000;
     private static final int MAX_PUSHED_EVENTS = 64;
 
-    private final NodeContext context;
-    private final Dialer dialer;
-    private final RoomReplica replica;
+    final NodeContext context;
+    final Dialer dialer;
+    final RoomReplica replica;
 
     public DirectDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.context = context;
@@ -56,13 +57,18 @@ public final class DirectDissemination implements Dissemination {
             position = result.endPosition();
             Pack pack = result.pack();
             if (pack != null) {
-                pushPack(new Push(room.getId(), PackCodec.encode(pack)));
+                pushPack(PackCodec.encode(pack), getPushTargets());
             }
         }
     }
 
-    private void pushPack(Push push) {
-        for (Peer member : replica.getMembers()) {
+    List<Peer> getPushTargets() {
+        return replica.getMembers();
+    }
+
+    void pushPack(byte[] pack, List<Peer> targets) {
+        Push push = new Push(replica.getRoom().getId(), pack);
+        for (Peer member : targets) {
             Connection connection = member.getConnection();
             if (connection != null && push.pack().length < Protocol.MAX_FRAME_BYTES / 4) {
                 connection.send(push);

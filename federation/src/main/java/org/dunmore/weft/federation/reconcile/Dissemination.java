@@ -1,6 +1,8 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.Map;
+import org.dunmore.weft.federation.peer.Peer;
+import org.jspecify.annotations.Nullable;
 
 /** The policy of one room for which peers to link with and how events travel among them. */
 public interface Dissemination {
@@ -9,6 +11,14 @@ public interface Dissemination {
 
     /** Reports that this server's own events at the given positions are durable. */
     void onOwnEventsDurable(int startPosition, int endPosition);
+
+    /** Reports that a pack which {@code link}'s peer pushed held new events. */
+    default void onPushImported(RoomLink link, byte[] pack) {}
+
+    /** Returns the server to which {@code link}'s subscription is redirected, or null to serve it. */
+    default @Nullable Peer findOtherSource(RoomLink link) {
+        return null;
+    }
 
     long getAnnounceIntervalMillis(RoomLink link);
 

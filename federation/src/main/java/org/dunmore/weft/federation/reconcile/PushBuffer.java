@@ -62,6 +62,9 @@ final class PushBuffer implements Connection.Lane {
                 return packImport.takeCost();
             }
             cost = replica.finishImport(link, connection, packImport, bytes);
+            if (packImport.getNewCount() > 0) {
+                replica.getDissemination().onPushImported(link, bytes);
+            }
         } catch (MalformedDataException e) {
             link.recordFault("pushed an invalid pack: " + e.getMessage());
         }

@@ -33,6 +33,7 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.Push;
+import org.dunmore.weft.federation.wire.Message.Redirect;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
@@ -133,6 +134,10 @@ public final class RoomLink {
     /** Returns whether this server follows the peer outside the tree, because the tree did not deliver. */
     public boolean isGrafted() {
         return grafted;
+    }
+
+    public boolean isSending() {
+        return outbound != null;
     }
 
     public void setOwnMode(LinkMode mode) {
@@ -354,6 +359,7 @@ public final class RoomLink {
                 }
                 return 0;
             }
+            case Redirect redirect -> followRedirect(redirect);
             case HeadsRequest _ -> {
                 boolean permitted = replica.getRights().isJoined(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
@@ -387,8 +393,22 @@ public final class RoomLink {
         return 100L * heads.size();
     }
 
+    private void followRedirect(Redirect redirect) {
+        if (grafted) {
+            restartStream();
+            replica.getMembers().stream()
+                    .filter(member -> member.getNameHash() == redirect.serverNameHash() && member.isConnected())
+                    .forEach(member -> replica.getLink(member).graft(replica.getNow()));
+        }
+    }
+
     private long openOutbound(Connection source, Subscribe subscribe) {
         closeOutbound();
+        Peer otherSource = subscribe.follow() ? replica.getDissemination().findOtherSource(this) : null;
+        if (otherSource != null) {
+            source.send(new Redirect(roomId, otherSource.getNameHash()));
+            return 200;
+        }
         Room room = replica.getRoom();
         PeerHoldings holdings = new PeerHoldings(room, subscribe.heads());
         if (room.getLength() == 0 || holdings.hasDiverged()) {

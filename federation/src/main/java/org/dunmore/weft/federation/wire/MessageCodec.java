@@ -33,6 +33,7 @@ import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.Push;
 import org.dunmore.weft.federation.wire.Message.Query;
 import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.Redirect;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
@@ -73,6 +74,7 @@ public final class MessageCodec {
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
             case Push m -> writeHeader(21, m, out).writeSizedBytes(m.pack());
+            case Redirect m -> writeHeader(63, m, out).writeLong(m.serverNameHash());
             case HeadsRequest m -> writeHeader(22, m, out);
             case Heads m -> writeHeader(23, m, out).writeList(m.heads(), Head::write);
             case UnknownRoom m -> writeHeader(24, m, out);
@@ -137,6 +139,7 @@ public final class MessageCodec {
             case 19 -> readSubscribe(roomId, in);
             case 20 -> new Unsubscribe(roomId);
             case 21 -> new Push(roomId, in.readSizedBytes(Protocol.MAX_FRAME_BYTES, "pack length"));
+            case 63 -> new Redirect(roomId, in.readLong());
             case 22 -> new HeadsRequest(roomId);
             case 23 -> new Heads(roomId, readHeads(in));
             case 24 -> new UnknownRoom(roomId);

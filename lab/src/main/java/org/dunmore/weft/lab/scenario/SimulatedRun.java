@@ -142,7 +142,9 @@ final class SimulatedRun {
         simulation.runFor(10_000);
         traffic.createRooms();
         simulation.runFor(SETTLE_MILLIS);
-        scenario.links().forEach(link -> addLink(link, Math.round(link.megabitsPerSecond() * 1e6 * options.scale), link.lossPercent()));
+        scenario.links()
+                .forEach(link ->
+                        addLink(link, Math.round(link.megabitsPerSecond() * 1e6 * options.scale), link.lossPercent()));
         simulation.getServers().forEach(traffic::watchDeliveries);
         simulation.addFrameListener((source, target, frame) -> {
             frameCount++;

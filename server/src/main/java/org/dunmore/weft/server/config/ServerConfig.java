@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public record ServerConfig(
             List<String> seeds,
             String site,
             boolean metered,
-            String dissemination) {
+            NodeSettings.Design dissemination) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8448";
 
         private static Federation read(TomlTable table) {
@@ -64,7 +65,7 @@ public record ServerConfig(
                     table.getAddresses("seeds"),
                     site,
                     table.getBoolean("metered", false),
-                    table.getString("dissemination", ""));
+                    table.getEnum("dissemination", NodeSettings.Design.TREE));
         }
     }
 
