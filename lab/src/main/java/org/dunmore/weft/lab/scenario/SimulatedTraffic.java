@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -112,7 +113,10 @@ final class SimulatedTraffic {
         List<CompletableFuture<EventId>> joins = new ArrayList<>();
         for (Population.Room room : population.rooms()) {
             for (int server : room.servers()) {
-                joins.add(simulation.getUser(server).join(getRoomId(room), simulation.getServer(room.creator())));
+                Supplier<CompletableFuture<EventId>> join =
+                        () -> simulation.getUser(server).join(getRoomId(room), simulation.getServer(room.creator()));
+                // A client repeats a join that a replaced connection has interrupted.
+                joins.add(join.get().exceptionallyCompose(_ -> join.get()));
             }
         }
         joins.forEach(simulation::await);
