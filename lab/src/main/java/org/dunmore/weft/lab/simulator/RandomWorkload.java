@@ -52,7 +52,7 @@ final class RandomWorkload {
     private static final int CHECKPOINT_EVENT_COUNT = 8192;
     private static final int MAX_ROOM_COUNT = 4;
 
-    private record Request(ServerProcess process, RoomId roomId, CompletableFuture<?> response, String description) {}
+    private record Request(ServerProcess process, SimulatedServer source, RoomId roomId, CompletableFuture<?> response, String description) {}
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -89,10 +89,10 @@ final class RandomWorkload {
             RoomId roomId = simulation.await(creator.createRoom("public"));
             roomIds.add(roomId);
             simulation.trace(() -> creator + " created room " + roomIds.indexOf(roomId) + " " + roomId);
-            submitRequest(creator, roomId, "SET_POWER", () -> creator.setPowerLevels(roomId, drawPowerLevels(creator)));
+            submitRequest(creator, creator.server(), roomId, "SET_POWER", () -> creator.setPowerLevels(roomId, drawPowerLevels(creator)));
             for (SimulatedUser user : users) {
                 if (random.nextInt(4) > 0) {
-                    submitRequest(user, roomId, "JOIN", () -> user.join(roomId, creator.server()));
+                    submitRequest(user, creator.server(), roomId, "JOIN", () -> user.join(roomId, creator.server()));
                 }
             }
         }
@@ -107,7 +107,7 @@ final class RandomWorkload {
         if (!user.server().isRunning()) {
             return;
         }
-        submitRequest(user, roomId, action + " " + target, () -> switch (action) {
+        submitRequest(user, target.server(), roomId, action + " " + target, () -> switch (action) {
             case MESSAGE -> sendMessage(user, roomId);
             case BURST ->
                 sendBulk(user, roomId, random.nextInt(8) == 0 ? random.nextInt(250, 400) : random.nextInt(2, 30), 100);
@@ -134,7 +134,7 @@ final class RandomWorkload {
         for (RoomId roomId : roomIds) {
             for (SimulatedUser user : users) {
                 if (user.server().isRunning() && isJoined(user, roomId)) {
-                    submitRequest(user, roomId, "MESSAGE", () -> user.sendMessage(roomId));
+                    submitRequest(user, user.server(), roomId, "MESSAGE", () -> user.sendMessage(roomId));
                 }
             }
         }
@@ -158,23 +158,20 @@ final class RandomWorkload {
         return lastResponseMillis;
     }
 
-    /** A join with no honest source waits minutes for a hostile one, which it cannot tell from a slow link. */
+    /** A join that names no honest source waits minutes for a hostile one, which it cannot tell from a slow link. */
     private boolean isResponseDue(Request request) {
         SimulatedServer server = request.process.getServer();
         return simulation.getServers().stream().allMatch(SimulatedServer::isHonest)
-                || simulation.getServers().stream()
-                        .anyMatch(source -> source.isHonest()
-                                && (source.equals(server)
-                                        || simulation.getNetwork().canDial(server, source))
-                                && source.isJoined(request.roomId));
+                || server.isJoined(request.roomId)
+|| (request.source.isHonest() && simulation.getNetwork().canDial(server, request.source) && request.source.isJoined(request.roomId));
     }
 
-    private void submitRequest(SimulatedUser user, RoomId roomId, String action, Supplier<CompletableFuture<?>> call) {
+    /** {@code source} is the server that a join names. */
+private void submitRequest(SimulatedUser user, SimulatedServer source, RoomId roomId, String action, Supplier<CompletableFuture<?>> call) {
         String description = user + " in room " + roomIds.indexOf(roomId) + ": " + action;
         simulation.trace(() -> description);
         requests.add(new Request(
-                user.server().getProcess(),
-                roomId,
+                user.server().getProcess(), source, roomId,
                 call.get().whenComplete((result, failure) -> {
                     lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
                     simulation.trace(() -> description + " -> " + (failure == null ? result : failure.getMessage()));

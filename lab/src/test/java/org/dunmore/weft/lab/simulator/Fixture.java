@@ -1,0 +1,93 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+/** Running servers that share one public room. Server 0 created it, and each member's default user is joined. */
+record Fixture(Simulation simulation, RoomId roomId) {
+    static Fixture create(int serverCount) {
+        return create(new Simulation(1, serverCount), serverCount);
+    }
+
+    /** Starts the servers, and joins the first {@code memberCount}. */
+    static Fixture create(Simulation simulation, int memberCount) {
+        simulation.startServers();
+        Fixture fixture = new Fixture(simulation, simulation.createRoom(simulation.getServers().subList(0, memberCount)));
+        simulation.runFor(5000);
+        return fixture;
+    }
+
+    SimulatedNetwork getNetwork() {
+        return simulation.getNetwork();
+    }
+
+    SimulatedServer getServer(int index) {
+        return simulation.getServer(index);
+    }
+
+    SimulatedUser getUser(int index) {
+        return simulation.getUser(index);
+    }
+
+    Room getRoom(int index) {
+        return getServer(index).getRoom(roomId);
+    }
+
+    EventId sendMessage(int index) {
+        return simulation.await(getUser(index).sendMessage(roomId));
+    }
+
+    EventId sendMessages(int index, int count) {
+        return simulation.await(getUser(index).sendMessages(roomId, count, 100));
+    }
+
+    EventId setMembership(int senderIndex, int targetIndex, String membership) {
+        return simulation.await(getUser(senderIndex).setMembership(roomId, getUser(targetIndex), membership));
+    }
+
+    EventId setJoinRule(String joinRule) {
+        return simulation.await(getUser(0).sendEvents(roomId, List.of(getUser(0).createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"" + joinRule + "\"}"))));
+    }
+
+    Membership getMembership(int serverIndex, int userIndex) {
+        return getRoom(serverIndex).getCurrentState().getMembership(getUser(userIndex).id());
+    }
+
+    boolean hasEvent(int index, EventId eventId) {
+        return getServer(index).hasEvent(roomId, eventId);
+    }
+
+    /** Returns the IDs in a server's log, in its order. */
+    List<EventId> listEventIds(int index) {
+        Room room = getRoom(index);
+        return IntStream.range(0, room.getLength()).mapToObj(position -> room.getEvent(position).getId()).toList();
+    }
+
+    /** Cuts the servers {@code indexes} off from all others. */
+    void split(int... indexes) {
+        List<SimulatedServer> side = simulation.selectServers(indexes);
+        getNetwork().cut(side, simulation.getServers().stream().filter(server -> !side.contains(server)).toList());
+    }
+
+    /** Kills a server, applies {@code change} and starts it. */
+    void restart(int index, Consumer<SimulatedServer> change) {
+        getServer(index).kill();
+        change.accept(getServer(index));
+        getServer(index).start();
+    }
+
+    /** Fails unless the server stores the event within P4's bound. Returns the elapsed milliseconds. */
+    long awaitEvent(int index, EventId eventId) {
+        return simulation.runUntil(() -> hasEvent(index, eventId), Simulation.CONVERGENCE_MILLIS, () -> "server " + index + " lacks " + eventId);
+    }
+
+    /** Fails unless the servers reach the same events, state and history within P4's bound. */
+    void awaitConvergence(int... indexes) {
+        simulation.awaitConvergence(roomId, simulation.selectServers(indexes));
+    }
+}

@@ -1,0 +1,188 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+/** Read rights, and changes of membership across a split. */
+class MembershipTest {
+    @Test
+    void removedServerIsServedOnlyItsRemovalsPast() {
+        Fixture fixture = Fixture.create(3);
+        fixture.split(2);
+        fixture.sendMessages(1, 20);
+        fixture.awaitConvergence(0, 1);
+        EventId ban = fixture.setMembership(0, 2, "ban");
+        List<EventId> past = fixture.listEventIds(0);
+        fixture.sendMessages(0, 20);
+        fixture.sendMessages(1, 20);
+
+        fixture.getNetwork().heal();
+        fixture.awaitEvent(2, ban);
+        fixture.sendMessage(0);
+        fixture.simulation().runFor(120_000);
+
+        assertThat(fixture.listEventIds(2)).containsExactlyInAnyOrderElementsOf(past);
+        assertRefused(fixture, 2);
+        assertThat(fixture.listEventIds(2)).hasSameSizeAs(past);
+    }
+
+    @Test
+    void relayTellsRemovedServerWhileRemoverIsDown() {
+        Fixture fixture = Fixture.create(3);
+        fixture.split(2);
+        EventId kick = fixture.setMembership(0, 2, "leave");
+        fixture.awaitEvent(1, kick);
+        EventId later = fixture.sendMessage(1);
+        fixture.getServer(0).cutPower();
+
+        fixture.getNetwork().heal();
+        fixture.awaitEvent(2, kick);
+        fixture.simulation().runFor(60_000);
+
+        assertThat(fixture.hasEvent(2, later)).isFalse();
+    }
+
+    @Test
+    void serverLearnsThatResolutionDroppedItsJoin() {
+        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        fixture.split(0);
+        EventId joinRule = fixture.setJoinRule("invite");
+        EventId later = fixture.sendMessage(0);
+        fixture.simulation().await(fixture.getUser(2).join(fixture.roomId(), fixture.getServer(1)));
+        fixture.awaitConvergence(1, 2);
+        fixture.getNetwork().heal();
+        fixture.split(2);
+        fixture.awaitConvergence(0, 1);
+
+        fixture.getNetwork().heal();
+        fixture.awaitEvent(2, joinRule);
+        fixture.simulation().runFor(60_000);
+
+        assertThat(fixture.getMembership(2, 2)).isEqualTo(Membership.NONE);
+        assertThat(fixture.hasEvent(2, later)).isFalse();
+    }
+
+    @Test
+    void serverWithoutRightCannotRead() {
+        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        fixture.setJoinRule("invite");
+        fixture.awaitConvergence(0, 1);
+        List<Message> received = new ArrayList<>();
+        fixture.simulation().addFrameListener((_, target, frame) -> {
+            if (target.getIndex() == 2) {
+                received.add(MessageCodec.decode(frame));
+            }
+        });
+
+        assertRefused(fixture, 2);
+        fixture.sendMessages(0, 10);
+        fixture.simulation().runFor(60_000);
+
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+        assertThat(received).isNotEmpty().doesNotHaveAnyElementsOfTypes(Message.PackChunk.class, Message.Announce.class, Message.Heads.class, Message.Presence.class);
+    }
+
+    @Test
+    void lastUsersLeaveDuringSplitSurvivesRestartAndArrives() {
+        Fixture fixture = Fixture.create(3);
+        fixture.split(2);
+        EventId message = fixture.sendMessage(2);
+        EventId leave = fixture.simulation().await(fixture.getUser(2).leave(fixture.roomId()));
+        fixture.restart(2, _ -> {});
+        fixture.simulation().runFor(300_000);
+
+        fixture.getNetwork().heal();
+        fixture.awaitEvent(0, leave);
+        fixture.awaitConvergence(0, 1);
+
+        assertThat(fixture.hasEvent(1, message)).isTrue();
+        assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void inviteAcrossSplitIsDelayedAndThenAdmits() {
+        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        fixture.setJoinRule("invite");
+        fixture.split(2);
+        EventId invite = fixture.setMembership(0, 2, "invite");
+        fixture.restart(0, _ -> {});
+        fixture.simulation().runFor(300_000);
+        Supplier<List<RoomGateway.RemoteInvite>> invites = () -> fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id());
+        assertThat(invites.get()).isEmpty();
+
+        fixture.getNetwork().heal();
+        fixture.simulation().runUntil(() -> !invites.get().isEmpty(), Simulation.CONVERGENCE_MILLIS, () -> "no invite");
+        assertThat(invites.get()).extracting(RoomGateway.RemoteInvite::eventId).containsExactly(invite);
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+
+        fixture.simulation().await(fixture.getUser(2).join(fixture.roomId()));
+        fixture.awaitConvergence(0, 1, 2);
+        assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    /** Each server regards the other as removed, so only the direct offers of the kicks connect them. */
+    @Test
+    void mutualKicksEndInOneState() {
+        Fixture fixture = Fixture.create(3);
+        SimulatedUser firstModerator = fixture.getUser(1);
+        SimulatedUser secondModerator = fixture.getUser(2);
+        fixture.simulation().await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(firstModerator, 60, secondModerator, 50)));
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.split(1);
+        fixture.awaitEvent(2, fixture.simulation().await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(firstModerator, 50, secondModerator, 60))));
+        fixture.getServer(0).cutPower();
+        EventId firstKick = fixture.setMembership(1, 2, "leave");
+        EventId secondKick = fixture.setMembership(2, 1, "leave");
+
+        fixture.getNetwork().heal();
+        fixture.awaitConvergence(1, 2);
+
+        assertThat(fixture.listEventIds(1)).contains(firstKick, secondKick);
+        assertThat(fixture.getMembership(1, 1)).isEqualTo(Membership.LEAVE);
+        assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    /** Row 14 of the Matrix bug table: whatever the arrival order, a user who left stays out and a rank stays. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 2"})
+    void stateIsIndependentOfArrivalOrder(int firstIndex, int secondIndex) {
+        Fixture fixture = Fixture.create(3);
+        Simulation simulation = fixture.simulation();
+        SimulatedUser departing = fixture.getServer(1).getUser("departing");
+        simulation.await(departing.join(fixture.roomId()));
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.split(0);
+        fixture.split(1);
+        simulation.await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 100)));
+        simulation.await(departing.leave(fixture.roomId()));
+        fixture.sendMessages(2, 5);
+
+        fixture.getNetwork().heal(simulation.selectServers(firstIndex), simulation.selectServers(secondIndex));
+        fixture.awaitConvergence(firstIndex, secondIndex);
+        fixture.sendMessage(secondIndex);
+        fixture.getNetwork().heal();
+        fixture.awaitConvergence(0, 1, 2);
+
+        assertThat(fixture.getRoom(2).getCurrentState().getMembership(departing.id())).isEqualTo(Membership.LEAVE);
+        fixture.awaitEvent(0, fixture.setMembership(2, 1, "ban"));
+        assertThat(fixture.getMembership(0, 1)).isEqualTo(Membership.BAN);
+    }
+
+    private static void assertRefused(Fixture fixture, int index) {
+        assertThatThrownBy(() -> fixture.simulation().await(fixture.getUser(index).join(fixture.roomId(), fixture.getServer(0))))
+                .cause()
+                .isInstanceOfSatisfying(RemoteFailureException.class, e -> assertThat(e.getReason()).isEqualTo(RemoteFailureException.Reason.FORBIDDEN));
+    }
+}
