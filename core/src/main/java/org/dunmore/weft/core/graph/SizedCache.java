@@ -28,6 +28,12 @@ public final class SizedCache<V> {
         }
     }
 
+    public @Nullable V remove(int roomNumber, int position) {
+        V removed = values.remove(toKey(roomNumber, position));
+        totalBytes -= removed == null ? 0 : sizeFunction.applyAsInt(removed);
+        return removed;
+    }
+
     private static long toKey(int roomNumber, int position) {
         return (long) roomNumber << 32 | position;
     }

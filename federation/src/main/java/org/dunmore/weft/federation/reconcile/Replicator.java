@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of all rooms, and the routing of peers' messages to them. */
 public final class Replicator {
-    /** The limit on the part of a pack that a room keeps for resumption. */
-    static final int MAX_RESUMED_BYTES = 512 * 1024;
+    /** The limit on the parts of packs that all rooms together keep for resumption. It exceeds the largest pack. */
+    private static final int PARTIAL_PACK_CACHE_BYTES = 7 << 20;
 
     private static final int PACK_CACHE_BYTES = 10 << 20;
     private static final int MAX_EMPTY_ROOMS = 1024;
@@ -53,6 +53,7 @@ public final class Replicator {
     private final Consumer<RoomReplica> joinListener;
     private final StreamTable streams;
     private final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
+    private final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
     private final Map<RoomId, RoomReplica> replicas = new LinkedHashMap<>();
     private final Set<RoomReplica> appendedReplicas = new LinkedHashSet<>();
     private final Map<RoomId, Long> fetchDeadlines = new HashMap<>();
@@ -157,6 +158,10 @@ public final class Replicator {
 
     SizedCache<EncodedPack> getPackCache() {
         return packCache;
+    }
+
+    SizedCache<byte[]> getPartialPacks() {
+        return partialPacks;
     }
 
     Dissemination createDissemination(RoomReplica replica) {

@@ -50,7 +50,7 @@ public final class RoomReplica {
     private final Set<PushBuffer> waitingPushBuffers = new LinkedHashSet<>();
     private final CompletableFuture<Void> recovery = new CompletableFuture<>();
     private List<Peer> members = List.of();
-    private byte @Nullable [] partialPack;
+
     private @Nullable Connection lastDeliverer;
     private boolean importing;
     private int observedLength;
@@ -267,15 +267,13 @@ public final class RoomReplica {
         inboundStreams.remove(stream);
         replicator.getStreams().removeStream(stream);
         byte[] prefix = stream.close();
-        if (prefix != null && prefix.length <= Replicator.MAX_RESUMED_BYTES) {
-            partialPack = prefix;
+        if (prefix != null) {
+            replicator.getPartialPacks().put(room.getNumber(), 0, prefix);
         }
     }
 
     byte @Nullable [] takePartialPack() {
-        byte[] prefix = partialPack;
-        partialPack = null;
-        return prefix;
+        return replicator.getPartialPacks().remove(room.getNumber(), 0);
     }
 
     void recordChunk(PackChunk chunk) {
