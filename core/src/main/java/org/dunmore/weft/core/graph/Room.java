@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One room: a causally closed, append-only log in topological order, and the state that it defines. */
 public final class Room {
+    /** The branch on which this process last authored an event. */
+    @Nullable
+    Branch authoredBranch;
+
     private final RoomRegistry registry;
     private final KeyValueStore store;
     private final RoomId id;

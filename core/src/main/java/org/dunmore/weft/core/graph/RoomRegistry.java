@@ -162,6 +162,15 @@ public final class RoomRegistry {
         return room.getChains().findOrigin(identity.certificate().key());
     }
 
+    /**
+     * Returns the branch that this server's next event extends. It stays the same while events that a restore has lost
+     * come back, because to follow them would fork the chain again after every pack.
+     */
+    public @Nullable Branch findOwnBranch(Room room) {
+        Origin origin = findOwnOrigin(room);
+        return room.authoredBranch != null || origin == null ? room.authoredBranch : origin.getLatestBranch();
+    }
+
     void notifyAppended(Room room, int startPosition, List<NewRow> rows) {
         int position = startPosition;
         for (NewRow row : rows) {
@@ -188,38 +197,38 @@ public final class RoomRegistry {
     }
 
     private boolean hasTooManyTips(Room room) {
-        Origin origin = findOwnOrigin(room);
-        int ownTipCount = origin != null && origin.getLatestBranch().isTip() ? 1 : 0;
+        Branch ownBranch = findOwnBranch(room);
+        int ownTipCount = ownBranch != null && ownBranch.isTip() ? 1 : 0;
         return room.getChains().getTips().size() - ownTipCount > Event.MAX_PARENTS;
     }
 
     /** Returns the positions of this origin's latest event, if any, and of the newest 64 other tips. */
     private int[] selectParents(Room room) {
-        Origin origin = findOwnOrigin(room);
+        Branch ownBranch = findOwnBranch(room);
         IntArrayList positions = new IntArrayList();
         for (Branch tip : room.getChains().getTips()) {
-            if (origin == null || tip != origin.latestBranch) {
+            if (!tip.equals(ownBranch)) {
                 positions.add(tip.headPosition);
             }
         }
         positions.removeElements(0, Math.max(0, positions.size() - Event.MAX_PARENTS));
-        if (origin != null) {
-            positions.add(0, origin.getLatestBranch().headPosition);
+        if (ownBranch != null) {
+            positions.add(0, ownBranch.headPosition);
         }
         return positions.toIntArray();
     }
 
     private Event createOwnEvent(Room room, int[] parentPositions, EventBody body) {
-        Origin origin = findOwnOrigin(room);
-        int firstParent = origin == null ? 0 : 1;
+        Branch ownBranch = findOwnBranch(room);
+        int firstParent = ownBranch == null ? 0 : 1;
         EventId[] parents = new EventId[parentPositions.length - firstParent];
         Arrays.setAll(
                 parents, i -> room.getEvent(parentPositions[firstParent + i]).getId());
         return codec.createEvent(
                 room.getId().createEventId(),
                 identity.certificate().key(),
-                origin == null ? 1 : origin.getLatestBranch().headSequence + 1,
-                origin == null ? EventId.ZERO : origin.getLatestBranch().headId,
+                ownBranch == null ? 1 : ownBranch.headSequence + 1,
+                ownBranch == null ? EventId.ZERO : ownBranch.headId,
                 parents,
                 selectTimestamp(room, body),
                 body);
@@ -238,7 +247,9 @@ public final class RoomRegistry {
         byte[] signature = identity.signingKey().sign(EventCodec.getSignedBytes(event.id()));
         room.appendRows(List.of(
                 room.authorizeEvent(event, identity.certificate(), signature, parentPositions, frontier, position)));
-        return room.getEvent(position);
+        StoredEvent stored = room.getEvent(position);
+        room.authoredBranch = room.getChains().getBranch(stored.getBranchIndex());
+        return stored;
     }
 
     private void requireLocalSender(EventBody body) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.Backoff;
@@ -119,8 +119,8 @@ public final class HandOvers {
     }
 
     private @Nullable EventId findOwnHead(Task task) {
-        Origin origin = context.rooms().findOwnOrigin(task.replica.getRoom());
-        return origin == null ? null : origin.getLatestBranch().getHeadId();
+        Branch branch = context.rooms().findOwnBranch(task.replica.getRoom());
+        return branch == null ? null : branch.getHeadId();
     }
 
     private static byte[] getKey(Task task) {

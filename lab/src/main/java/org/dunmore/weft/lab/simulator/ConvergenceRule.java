@@ -2,8 +2,8 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +53,8 @@ final class ConvergenceRule {
             return simulation.hasConverged(room.getId(), List.of(server, member))
                     || hasUnprovableRemoval(server, room, member);
         }
-        Origin origin = server.getNode().getRooms().findOwnOrigin(room);
-        return origin == null
-                || !member.isJoined(room.getId())
-                || simulation.checker.isReplicated(origin.getLatestBranch().getHeadId());
+        Branch branch = server.getNode().getRooms().findOwnBranch(room);
+        return branch == null || !member.isJoined(room.getId()) || simulation.checker.isReplicated(branch.getHeadId());
     }
 
     /**

@@ -52,7 +52,12 @@ final class RandomWorkload {
     private static final int CHECKPOINT_EVENT_COUNT = 8192;
     private static final int MAX_ROOM_COUNT = 4;
 
-    private record Request(ServerProcess process, SimulatedServer source, RoomId roomId, CompletableFuture<?> response, String description) {}
+    private record Request(
+            ServerProcess process,
+            SimulatedServer source,
+            RoomId roomId,
+            CompletableFuture<?> response,
+            String description) {}
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -89,7 +94,12 @@ final class RandomWorkload {
             RoomId roomId = simulation.await(creator.createRoom("public"));
             roomIds.add(roomId);
             simulation.trace(() -> creator + " created room " + roomIds.indexOf(roomId) + " " + roomId);
-            submitRequest(creator, creator.server(), roomId, "SET_POWER", () -> creator.setPowerLevels(roomId, drawPowerLevels(creator)));
+            submitRequest(
+                    creator,
+                    creator.server(),
+                    roomId,
+                    "SET_POWER",
+                    () -> creator.setPowerLevels(roomId, drawPowerLevels(creator)));
             for (SimulatedUser user : users) {
                 if (random.nextInt(4) > 0) {
                     submitRequest(user, creator.server(), roomId, "JOIN", () -> user.join(roomId, creator.server()));
@@ -163,15 +173,24 @@ final class RandomWorkload {
         SimulatedServer server = request.process.getServer();
         return simulation.getServers().stream().allMatch(SimulatedServer::isHonest)
                 || server.isJoined(request.roomId)
-|| (request.source.isHonest() && simulation.getNetwork().canDial(server, request.source) && request.source.isJoined(request.roomId));
+                || (request.source.isHonest()
+                        && simulation.getNetwork().canDial(server, request.source)
+                        && request.source.isJoined(request.roomId));
     }
 
     /** {@code source} is the server that a join names. */
-private void submitRequest(SimulatedUser user, SimulatedServer source, RoomId roomId, String action, Supplier<CompletableFuture<?>> call) {
+    private void submitRequest(
+            SimulatedUser user,
+            SimulatedServer source,
+            RoomId roomId,
+            String action,
+            Supplier<CompletableFuture<?>> call) {
         String description = user + " in room " + roomIds.indexOf(roomId) + ": " + action;
         simulation.trace(() -> description);
         requests.add(new Request(
-                user.server().getProcess(), source, roomId,
+                user.server().getProcess(),
+                source,
+                roomId,
                 call.get().whenComplete((result, failure) -> {
                     lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
                     simulation.trace(() -> description + " -> " + (failure == null ? result : failure.getMessage()));

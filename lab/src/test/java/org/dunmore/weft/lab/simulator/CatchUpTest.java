@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,9 +11,9 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.hostile.HostileProtocol;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Large gaps and slow links. Times are simulated. Rows are those of the Matrix bug table in docs/simulator.md. */
 class CatchUpTest {
     /** One pack takes 30 s of the link, so only resumption inside it can complete it. */
@@ -63,7 +65,9 @@ class CatchUpTest {
     @Test
     void deliversLiveMessagesDuringCatchUp() {
         Simulation simulation = new Simulation(1, 4);
-        simulation.getNetwork().addLink(simulation.selectServers(0, 1), simulation.selectServers(2, 3), 256_000, 400, 0);
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0, 1), simulation.selectServers(2, 3), 256_000, 400, 0);
         Fixture fixture = Fixture.create(simulation, 4);
         fixture.split(0, 1);
         EventId gapEnd = fixture.sendMessages(0, 9000);
@@ -73,7 +77,8 @@ class CatchUpTest {
         int liveCount = 0;
         for (; !fixture.hasEvent(2, gapEnd); liveCount++) {
             assertThat(liveCount).isLessThan(60);
-            assertThat(fixture.awaitEvent(3 - liveCount % 2, fixture.sendMessage(2 + liveCount % 2))).isLessThanOrEqualTo(2000);
+            assertThat(fixture.awaitEvent(3 - liveCount % 2, fixture.sendMessage(2 + liveCount % 2)))
+                    .isLessThanOrEqualTo(2000);
             simulation.runFor(1000);
         }
 
@@ -105,8 +110,15 @@ class CatchUpTest {
     void brokenRoomDoesNotDelayOtherRoom() {
         Simulation simulation = new Simulation(1, 2);
         List<RoomId> attackedRoomIds = new ArrayList<>();
-        simulation.getServer(1).setProtocolWrapper(process -> new HostileProtocol(
-                Behavior.MISSING_PARENTS, process.getNode(), process.getIdentity(), process, process.getRandom(), () -> attackedRoomIds.stream().findFirst().orElse(null)));
+        simulation
+                .getServer(1)
+                .setProtocolWrapper(process -> new HostileProtocol(
+                        Behavior.MISSING_PARENTS,
+                        process.getNode(),
+                        process.getIdentity(),
+                        process,
+                        process.getRandom(),
+                        () -> attackedRoomIds.stream().findFirst().orElse(null)));
         Fixture broken = Fixture.create(simulation, 2);
         Fixture intact = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
         attackedRoomIds.add(broken.roomId());
@@ -120,7 +132,9 @@ class CatchUpTest {
 
     private static Fixture createPair(long bitsPerSecond, int roundTripMillis) {
         Simulation simulation = new Simulation(1, 2);
-        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), bitsPerSecond, roundTripMillis, 0);
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0), simulation.selectServers(1), bitsPerSecond, roundTripMillis, 0);
         return Fixture.create(simulation, 2);
     }
 

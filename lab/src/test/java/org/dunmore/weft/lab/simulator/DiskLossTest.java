@@ -1,15 +1,17 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Crashes, restored and empty disks, and keys. Rows are those of the Matrix bug table in docs/simulator.md. */
 class DiskLossTest {
     @Test
@@ -34,7 +36,7 @@ class DiskLossTest {
 
     /** Row 16: the branch from before the restore and the one after it both reach every server. */
     @ParameterizedTest
-    @CsvSource({"1, 1", "40, 3", "3, 40", "1500, 1200"})
+    @CsvSource({"1, 1", "40, 3", "3, 40", "1500, 1200", "12000, 2"})
     void isolatedServerOnRestoredDiskKeepsBothBranches(int lostCount, int newCount) {
         Fixture fixture = Fixture.create(3);
         SimulatedServer.Snapshot snapshot = fixture.getServer(2).takeSnapshot();
@@ -73,7 +75,9 @@ class DiskLossTest {
     @Test
     void emptyDiskRecoversEveryRoom() {
         Fixture fixture = Fixture.create(3);
-        Fixture second = new Fixture(fixture.simulation(), fixture.simulation().createRoom(fixture.simulation().selectServers(2, 1)));
+        Fixture second = new Fixture(
+                fixture.simulation(),
+                fixture.simulation().createRoom(fixture.simulation().selectServers(2, 1)));
         EventId first = fixture.sendMessages(2, 300);
         EventId other = second.sendMessage(2);
         fixture.awaitConvergence(0, 1, 2);
@@ -101,7 +105,9 @@ class DiskLossTest {
         fixture.awaitEvent(1, oldEventId);
         fixture.awaitEvent(0, fixture.sendMessage(1));
 
-        assertThat(fixture.getRoom(0).getChains().getOrigins()).extracting(origin -> origin.getCertificate().generation()).containsExactly(1, 1, 2);
+        assertThat(fixture.getRoom(0).getChains().getOrigins())
+                .extracting(origin -> origin.getCertificate().generation())
+                .containsExactly(1, 1, 2);
     }
 
     /** Row 17: neither a clock nor a revocation changes the validity of history. */
@@ -117,7 +123,10 @@ class DiskLossTest {
         fixture.simulation().await(fixture.getUser(2).join(fixture.roomId(), fixture.getServer(0)));
         fixture.awaitConvergence(0, 2);
 
-        assertThat(fixture.getRoom(2).getEvent(fixture.getRoom(2).findPosition(eventId)).isAccepted()).isTrue();
+        assertThat(fixture.getRoom(2)
+                        .getEvent(fixture.getRoom(2).findPosition(eventId))
+                        .isAccepted())
+                .isTrue();
     }
 
     @Test
@@ -143,13 +152,17 @@ class DiskLossTest {
     }
 
     private static void revokeKey(Fixture fixture, int serverIndex, int revokedIndex) {
-        Revocation revocation = Identities.AUTHORITY.revoke(fixture.getServer(revokedIndex).getIdentity().certificate().key());
+        Revocation revocation = Identities.AUTHORITY.revoke(
+                fixture.getServer(revokedIndex).getIdentity().certificate().key());
         SimulatedServer server = fixture.getServer(serverIndex);
         server.getProcess().runTask(() -> server.getNode().addRevocation(revocation));
     }
 
     private static int countBranches(Fixture fixture, int serverIndex, int originIndex) {
-        ServerKey key = fixture.getServer(originIndex).getIdentity().certificate().key();
-        return requireNonNull(fixture.getRoom(serverIndex).getChains().findOrigin(key)).getBranches().size();
+        ServerKey key =
+                fixture.getServer(originIndex).getIdentity().certificate().key();
+        return requireNonNull(fixture.getRoom(serverIndex).getChains().findOrigin(key))
+                .getBranches()
+                .size();
     }
 }

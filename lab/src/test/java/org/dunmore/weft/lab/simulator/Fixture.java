@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+
 /** Running servers that share one public room. Server 0 created it, and each member's default user is joined. */
 record Fixture(Simulation simulation, RoomId roomId) {
     static Fixture create(int serverCount) {
@@ -17,7 +18,8 @@ record Fixture(Simulation simulation, RoomId roomId) {
     /** Starts the servers, and joins the first {@code memberCount}. */
     static Fixture create(Simulation simulation, int memberCount) {
         simulation.startServers();
-        Fixture fixture = new Fixture(simulation, simulation.createRoom(simulation.getServers().subList(0, memberCount)));
+        Fixture fixture = new Fixture(
+                simulation, simulation.createRoom(simulation.getServers().subList(0, memberCount)));
         simulation.runFor(5000);
         return fixture;
     }
@@ -51,11 +53,17 @@ record Fixture(Simulation simulation, RoomId roomId) {
     }
 
     EventId setJoinRule(String joinRule) {
-        return simulation.await(getUser(0).sendEvents(roomId, List.of(getUser(0).createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"" + joinRule + "\"}"))));
+        return simulation.await(getUser(0)
+                .sendEvents(
+                        roomId,
+                        List.of(getUser(0)
+                                .createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"" + joinRule + "\"}"))));
     }
 
     Membership getMembership(int serverIndex, int userIndex) {
-        return getRoom(serverIndex).getCurrentState().getMembership(getUser(userIndex).id());
+        return getRoom(serverIndex)
+                .getCurrentState()
+                .getMembership(getUser(userIndex).id());
     }
 
     boolean hasEvent(int index, EventId eventId) {
@@ -65,13 +73,20 @@ record Fixture(Simulation simulation, RoomId roomId) {
     /** Returns the IDs in a server's log, in its order. */
     List<EventId> listEventIds(int index) {
         Room room = getRoom(index);
-        return IntStream.range(0, room.getLength()).mapToObj(position -> room.getEvent(position).getId()).toList();
+        return IntStream.range(0, room.getLength())
+                .mapToObj(position -> room.getEvent(position).getId())
+                .toList();
     }
 
     /** Cuts the servers {@code indexes} off from all others. */
     void split(int... indexes) {
         List<SimulatedServer> side = simulation.selectServers(indexes);
-        getNetwork().cut(side, simulation.getServers().stream().filter(server -> !side.contains(server)).toList());
+        getNetwork()
+                .cut(
+                        side,
+                        simulation.getServers().stream()
+                                .filter(server -> !side.contains(server))
+                                .toList());
     }
 
     /** Kills a server, applies {@code change} and starts it. */
@@ -83,7 +98,10 @@ record Fixture(Simulation simulation, RoomId roomId) {
 
     /** Fails unless the server stores the event within P4's bound. Returns the elapsed milliseconds. */
     long awaitEvent(int index, EventId eventId) {
-        return simulation.runUntil(() -> hasEvent(index, eventId), Simulation.CONVERGENCE_MILLIS, () -> "server " + index + " lacks " + eventId);
+        return simulation.runUntil(
+                () -> hasEvent(index, eventId),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "server " + index + " lacks " + eventId);
     }
 
     /** Fails unless the servers reach the same events, state and history within P4's bound. */

@@ -1,5 +1,8 @@
 package org.dunmore.weft.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +14,9 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Read rights, and changes of membership across a split. */
 class MembershipTest {
     @Test
@@ -91,7 +93,10 @@ class MembershipTest {
         fixture.simulation().runFor(60_000);
 
         assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
-        assertThat(received).isNotEmpty().doesNotHaveAnyElementsOfTypes(Message.PackChunk.class, Message.Announce.class, Message.Heads.class, Message.Presence.class);
+        assertThat(received)
+                .isNotEmpty()
+                .doesNotHaveAnyElementsOfTypes(
+                        Message.PackChunk.class, Message.Announce.class, Message.Heads.class, Message.Presence.class);
     }
 
     @Test
@@ -119,7 +124,8 @@ class MembershipTest {
         EventId invite = fixture.setMembership(0, 2, "invite");
         fixture.restart(0, _ -> {});
         fixture.simulation().runFor(300_000);
-        Supplier<List<RoomGateway.RemoteInvite>> invites = () -> fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id());
+        Supplier<List<RoomGateway.RemoteInvite>> invites = () ->
+                fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id());
         assertThat(invites.get()).isEmpty();
 
         fixture.getNetwork().heal();
@@ -138,10 +144,16 @@ class MembershipTest {
         Fixture fixture = Fixture.create(3);
         SimulatedUser firstModerator = fixture.getUser(1);
         SimulatedUser secondModerator = fixture.getUser(2);
-        fixture.simulation().await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(firstModerator, 60, secondModerator, 50)));
+        fixture.simulation()
+                .await(fixture.getUser(0)
+                        .setPowerLevels(fixture.roomId(), Map.of(firstModerator, 60, secondModerator, 50)));
         fixture.awaitConvergence(0, 1, 2);
         fixture.split(1);
-        fixture.awaitEvent(2, fixture.simulation().await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(firstModerator, 50, secondModerator, 60))));
+        fixture.awaitEvent(
+                2,
+                fixture.simulation()
+                        .await(fixture.getUser(0)
+                                .setPowerLevels(fixture.roomId(), Map.of(firstModerator, 50, secondModerator, 60))));
         fixture.getServer(0).cutPower();
         EventId firstKick = fixture.setMembership(1, 2, "leave");
         EventId secondKick = fixture.setMembership(2, 1, "leave");
@@ -175,14 +187,18 @@ class MembershipTest {
         fixture.getNetwork().heal();
         fixture.awaitConvergence(0, 1, 2);
 
-        assertThat(fixture.getRoom(2).getCurrentState().getMembership(departing.id())).isEqualTo(Membership.LEAVE);
+        assertThat(fixture.getRoom(2).getCurrentState().getMembership(departing.id()))
+                .isEqualTo(Membership.LEAVE);
         fixture.awaitEvent(0, fixture.setMembership(2, 1, "ban"));
         assertThat(fixture.getMembership(0, 1)).isEqualTo(Membership.BAN);
     }
 
     private static void assertRefused(Fixture fixture, int index) {
-        assertThatThrownBy(() -> fixture.simulation().await(fixture.getUser(index).join(fixture.roomId(), fixture.getServer(0))))
+        assertThatThrownBy(() ->
+                        fixture.simulation().await(fixture.getUser(index).join(fixture.roomId(), fixture.getServer(0))))
                 .cause()
-                .isInstanceOfSatisfying(RemoteFailureException.class, e -> assertThat(e.getReason()).isEqualTo(RemoteFailureException.Reason.FORBIDDEN));
+                .isInstanceOfSatisfying(
+                        RemoteFailureException.class,
+                        e -> assertThat(e.getReason()).isEqualTo(RemoteFailureException.Reason.FORBIDDEN));
     }
 }

@@ -1,21 +1,27 @@
 package org.dunmore.weft.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import picocli.CommandLine;
+
 class RandomRunTest {
     @Test
     void keepsPromisesForThreeHundredSeeds() {
-        assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "1-300", "--threads", "2")).isZero();
+        assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "1-300", "--threads", "2"))
+                .isZero();
     }
 
     @Test
     void seedDeterminesEveryFrame() {
         for (long seed = 1; seed <= 20; seed++) {
-            assertThat(recordTrace(seed)).as("seed %d", seed).hasSizeGreaterThan(100).isEqualTo(recordTrace(seed));
+            assertThat(recordTrace(seed))
+                    .as("seed %d", seed)
+                    .hasSizeGreaterThan(100)
+                    .isEqualTo(recordTrace(seed));
         }
     }
 
@@ -24,7 +30,8 @@ class RandomRunTest {
         Simulation simulation = run.getSimulation();
         List<String> trace = new ArrayList<>();
         simulation.setTraceOutput(trace::add);
-        simulation.addFrameListener((source, target, frame) -> simulation.trace(() -> source + " " + target + " " + Arrays.hashCode(frame)));
+        simulation.addFrameListener((source, target, frame) ->
+                simulation.trace(() -> source + " " + target + " " + Arrays.hashCode(frame)));
         run.run();
         return trace;
     }

@@ -1,10 +1,12 @@
 package org.dunmore.weft.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** P4 when nobody posts after the heal. Rows are those of the Matrix bug table in docs/simulator.md. */
 class SilentRoomTest {
     /** Row 1: missed events arrive although nobody posts again. */
@@ -52,7 +54,8 @@ class SilentRoomTest {
         simulation.await(fixture.getUser(2).join(fixture.roomId(), fixture.getServer(0)));
 
         assertThat(fixture.hasEvent(2, eventId)).isTrue();
-        assertThat(simulation.getNetwork().countBytes(simulation.selectServers(1), simulation.selectServers(2))).isZero();
+        assertThat(simulation.getNetwork().countBytes(simulation.selectServers(1), simulation.selectServers(2)))
+                .isZero();
     }
 
     /** Row 2: a peer that has only relayed a gap with state changes suffices, because state derives from events. */
@@ -94,7 +97,10 @@ class SilentRoomTest {
     void convergesAlongChainOfMembers() {
         Fixture fixture = Fixture.create(5);
         for (int index = 0; index < 3; index++) {
-            fixture.getNetwork().cut(fixture.simulation().selectServers(index), fixture.simulation().getServers().subList(index + 2, 5));
+            fixture.getNetwork()
+                    .cut(
+                            fixture.simulation().selectServers(index),
+                            fixture.simulation().getServers().subList(index + 2, 5));
         }
         EventId first = fixture.sendMessage(0);
         EventId last = fixture.sendMessage(4);

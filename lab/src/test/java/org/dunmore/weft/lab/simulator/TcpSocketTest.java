@@ -1,10 +1,12 @@
 package org.dunmore.weft.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The properties of the simulated network on which the results of all other simulations depend. */
 class TcpSocketTest {
     private static final int RECORD_BYTES = 16_000;
@@ -19,12 +21,14 @@ class TcpSocketTest {
         connect(2_000_000, 0.02);
 
         writeRecords(250);
-        long elapsedMillis = simulation.runUntil(() -> receiver.records.size() == 250, 60_000, receiver.records::toString);
+        long elapsedMillis =
+                simulation.runUntil(() -> receiver.records.size() == 250, 60_000, receiver.records::toString);
 
         assertThat(receiver.records).isEqualTo(IntStream.range(0, 250).boxed().toList());
         // The payload alone takes 16 s.
         assertThat(elapsedMillis).isBetween(16_500L, 22_000L);
-        assertThat(network.countBytes(simulation.selectServers(0), simulation.selectServers(1))).isBetween(4_140_000L, 4_400_000L);
+        assertThat(network.countBytes(simulation.selectServers(0), simulation.selectServers(1)))
+                .isBetween(4_140_000L, 4_400_000L);
     }
 
     @Test
@@ -52,7 +56,8 @@ class TcpSocketTest {
 
         network.heal();
 
-        assertThat(simulation.runUntil(() -> !receiver.records.isEmpty(), 121_000, () -> "no record")).isGreaterThan(10_000);
+        assertThat(simulation.runUntil(() -> !receiver.records.isEmpty(), 121_000, () -> "no record"))
+                .isGreaterThan(10_000);
     }
 
     @Test
@@ -92,7 +97,8 @@ class TcpSocketTest {
         Recorder(int localIndex, int remoteIndex) {
             SimulatedServer local = simulation.getServer(localIndex);
             SimulatedServer remote = simulation.getServer(remoteIndex);
-            socket = new TcpSocket(simulation.queue, network.getRoute(local, remote), network.getRoute(remote, local), this);
+            socket = new TcpSocket(
+                    simulation.queue, network.getRoute(local, remote), network.getRoute(remote, local), this);
         }
 
         @Override
