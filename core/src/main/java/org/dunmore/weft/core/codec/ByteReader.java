@@ -25,6 +25,15 @@ public final class ByteReader {
         this.limit = limit;
     }
 
+    /** Reads a big-endian integer without a reader. Shifts are faster than a VarHandle under the C1 compiler. */
+    public static int getInt(byte[] bytes, int offset) {
+        return bytes[offset] << 24 | (bytes[offset + 1] & 0xFF) << 16 | (bytes[offset + 2] & 0xFF) << 8 | (bytes[offset + 3] & 0xFF);
+    }
+
+    public static long getLong(byte[] bytes, int offset) {
+        return (long) getInt(bytes, offset) << 32 | Integer.toUnsignedLong(getInt(bytes, offset + Integer.BYTES));
+    }
+
     public byte[] getBuffer() {
         return buffer;
     }
@@ -40,11 +49,15 @@ public final class ByteReader {
     /** Advances by {@code length} bytes and returns the offset of the first. */
     public int skip(int length) {
         if (length > limit - offset) {
-            throw new MalformedDataException("truncated input: expected " + length + " bytes, found " + getRemaining());
+throw createTruncationException(length);
         }
         int start = offset;
         offset += length;
         return start;
+    }
+
+    private MalformedDataException createTruncationException(int length) {
+        return new MalformedDataException("truncated input: expected " + length + " bytes, found " + getRemaining());
     }
 
     public int readByte() {
@@ -56,11 +69,11 @@ public final class ByteReader {
     }
 
     public int readInt() {
-        return (int) ByteWriter.INTS.get(buffer, skip(Integer.BYTES));
+        return getInt(buffer, skip(Integer.BYTES));
     }
 
     public long readLong() {
-        return (long) ByteWriter.LONGS.get(buffer, skip(Long.BYTES));
+        return getLong(buffer, skip(Long.BYTES));
     }
 
     /** Reads an unsigned LEB128 integer of at most 63 bits in its shortest form. */
@@ -94,6 +107,15 @@ public final class ByteReader {
     }
 
     public int readVarint(int maxValue, String fieldName) {
+        int first = offset < limit ? buffer[offset] : -1;
+        if (first >= 0 && first <= maxValue) {
+            offset++;
+            return first;
+        }
+        return readLongerVarint(maxValue, fieldName);
+    }
+
+    private int readLongerVarint(int maxValue, String fieldName) {
         long value = readVarlong();
         if (value > maxValue) {
             throw new MalformedDataException(fieldName + " is " + value + ", above the limit of " + maxValue);

@@ -11,8 +11,6 @@ import java.util.function.BiConsumer;
 
 /** A growable buffer for big-endian integers, LEB128 varints and length-prefixed values. */
 public final class ByteWriter {
-    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private byte[] buffer;
     private int size;
@@ -54,16 +52,16 @@ public final class ByteWriter {
 
     public ByteWriter writeInt(int value) {
         ensureCapacity(Integer.BYTES);
-        INTS.set(buffer, size, value);
+        buffer[size] = (byte) (value >> 24);
+buffer[size + 1] = (byte) (value >> 16);
+buffer[size + 2] = (byte) (value >> 8);
+buffer[size + 3] = (byte) value;
         size += Integer.BYTES;
         return this;
     }
 
     public ByteWriter writeLong(long value) {
-        ensureCapacity(Long.BYTES);
-        LONGS.set(buffer, size, value);
-        size += Long.BYTES;
-        return this;
+        return writeInt((int) (value >> 32)).writeInt((int) value);
     }
 
     /** Writes {@code value} as an unsigned LEB128 integer. */
@@ -115,7 +113,11 @@ public final class ByteWriter {
 
     private void ensureCapacity(int additionalBytes) {
         if (additionalBytes > buffer.length - size) {
-            buffer = Arrays.copyOf(buffer, Math.max(size + additionalBytes, buffer.length * 2));
+grow(additionalBytes);
         }
+    }
+
+    private void grow(int additionalBytes) {
+        buffer = Arrays.copyOf(buffer, Math.max(size + additionalBytes, buffer.length * 2));
     }
 }

@@ -7,15 +7,30 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The SHA-256 of an event's canonical encoding, as four big-endian words. Ordered as unsigned bytes. */
-public record EventId(long word0, long word1, long word2, long word3) implements Comparable<EventId> {
+/** The SHA-256 of an event's canonical encoding. Ordered as unsigned bytes. */
+public final class EventId implements Comparable<EventId> {
     public static final int BYTES = 32;
 
     /** Stands for an absent ID in an encoding. */
-    public static final EventId ZERO = new EventId(0, 0, 0, 0);
+    public static final EventId ZERO = new EventId(new byte[BYTES]);
+
+    // An event cites dozens of IDs, and an array copy writes one several times faster than four byte-swapped words.
+    private final byte[] bytes;
+    private final long word0;
+
+    /** Creates the ID of four big-endian words. */
+    public EventId(long word0, long word1, long word2, long word3) {
+        this(new ByteWriter(BYTES).writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3).toByteArray());
+    }
+
+    /** Takes ownership of {@code bytes}. */
+    EventId(byte[] bytes) {
+        this.bytes = bytes;
+        word0 = ByteReader.getLong(bytes, 0);
+    }
 
     public static EventId read(ByteReader reader) {
-        return new EventId(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+        return new EventId(reader.readBytes(BYTES));
     }
 
     /** Parses the form that clients see: {@code $} and 43 characters of unpadded base64url. */
@@ -25,7 +40,7 @@ public record EventId(long word0, long word1, long word2, long word3) implements
 
     static EventId parse(char sigil, String text) {
         if (text.matches(".[A-Za-z0-9_-]{43}")) {
-            EventId id = read(new ByteReader(Base64.getUrlDecoder().decode(text.substring(1))));
+            EventId id = new EventId(Base64.getUrlDecoder().decode(text.substring(1)));
             if (id.format(sigil).equals(text)) {
                 return id;
             }
@@ -33,34 +48,53 @@ public record EventId(long word0, long word1, long word2, long word3) implements
         throw new MalformedDataException("expected '" + sigil + "' followed by 32 bytes in unpadded base64url");
     }
 
+    /** Sorts at most a few dozen IDs, faster than a general sort does. */
+    static void sort(EventId[] ids) {
+        long[] keys = new long[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            long key = (ids[index].word0 >>> 33 << 32) | index;
+            int slot = index;
+            for (; slot > 0 && keys[slot - 1] > key; slot--) {
+                keys[slot] = keys[slot - 1];
+            }
+            keys[slot] = key;
+        }
+        EventId[] unsorted = ids.clone();
+        boolean tied = false;
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = unsorted[(int) keys[index]];
+            tied |= index > 0 && keys[index] >>> 32 == keys[index - 1] >>> 32;
+        }
+        if (tied) {
+            Arrays.sort(ids);
+        }
+    }
+
+    /** Returns the first eight bytes. */
+    public long word0() {
+        return word0;
+    }
+
     public void write(ByteWriter writer) {
-        writer.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+        writer.writeBytes(bytes, 0, BYTES);
     }
 
     public byte[] toBytes() {
-        ByteWriter writer = new ByteWriter(BYTES);
-        write(writer);
-        return writer.getBuffer();
+        return bytes.clone();
     }
 
     String format(char sigil) {
-        return sigil + Base64.getUrlEncoder().withoutPadding().encodeToString(toBytes());
+        return sigil + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 
     @Override
     public int compareTo(EventId other) {
-        return word0 != other.word0
-                ? Long.compareUnsigned(word0, other.word0)
-                : Arrays.compareUnsigned(toBytes(), other.toBytes());
+        return word0 != other.word0 ? Long.compareUnsigned(word0, other.word0) : Arrays.compareUnsigned(bytes, other.bytes);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof EventId id
-                && word0 == id.word0
-                && word1 == id.word1
-                && word2 == id.word2
-                && word3 == id.word3;
+        return other instanceof EventId id && word0 == id.word0 && Arrays.equals(bytes, id.bytes);
     }
 
     @Override

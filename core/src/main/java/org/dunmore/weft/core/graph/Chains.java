@@ -23,12 +23,18 @@ public final class Chains {
     /** The store records the first event of each branch in each window of this many positions. */
     private static final int SAMPLE_WINDOW = 1024;
 
+private static final int TIP_FILTER_MASK = 255;
+
     private final KeyValueStore store;
     private final int roomNumber;
     private final List<Origin> origins = new ArrayList<>();
     private final Map<ServerKey, Origin> originsByKey = new HashMap<>();
     private final List<Branch> branches = new ArrayList<>();
     private final Int2ObjectLinkedOpenHashMap<Branch> tipsByPosition = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The number of tips by the low bits of their positions. Most parents are no tips, and this saves their look-up. */
+    private final int[] tipCounts = new int[TIP_FILTER_MASK + 1];
+
     private final BitSet modifiedBranches = new BitSet();
 
     Chains(KeyValueStore store, int roomNumber) {
@@ -124,8 +130,9 @@ public final class Chains {
 
     void extendBranch(Branch branch, EventId id, int sequence, int[] parentPositions, int position) {
         for (int parentPosition : parentPositions) {
-            Branch cited = tipsByPosition.remove(parentPosition);
+            Branch cited = tipCounts[parentPosition & TIP_FILTER_MASK] == 0 ? null : tipsByPosition.remove(parentPosition);
             if (cited != null) {
+                tipCounts[parentPosition & TIP_FILTER_MASK]--;
                 cited.citingIndex = branch.index;
                 cited.citingSequence = sequence;
                 modifiedBranches.set(cited.index);
@@ -169,6 +176,7 @@ public final class Chains {
         branch.origin.maxSequence = Math.max(branch.origin.maxSequence, branch.headSequence);
         if (branch.isTip()) {
             tipsByPosition.put(branch.headPosition, branch);
+tipCounts[branch.headPosition & TIP_FILTER_MASK]++;
         }
     }
 

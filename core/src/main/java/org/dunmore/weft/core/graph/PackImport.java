@@ -339,17 +339,19 @@ public final class PackImport {
     private List<NewRow> authorizeEvents() {
         List<NewRow> rows = new ArrayList<>(newCount);
         int[] frontiers = new int[Event.MAX_PARENTS + 1];
+int[] frontiersAfter = new int[newCount];
         int startPosition = room.getLength();
         for (int index = 0; index < events.length; index++) {
             if (isNew(externalCount + index)) {
                 positions[externalCount + index] = startPosition + rows.size();
-                rows.add(authorizeEntry(index, rows, frontiers));
+                rows.add(authorizeEntry(index, frontiersAfter, frontiers));
+frontiersAfter[rows.size() - 1] = rows.getLast().frontierAfter();
             }
         }
         return rows;
     }
 
-    private NewRow authorizeEntry(int index, List<NewRow> earlierRows, int[] frontiers) {
+    private NewRow authorizeEntry(int index, int[] frontiersAfter, int[] frontiers) {
         Pack.Entry entry = pack.entries().get(index);
         int startPosition = room.getLength();
         int[] parentPositions = new int[entry.references().length];
@@ -357,7 +359,7 @@ public final class PackImport {
             int position = getPosition(entry.references()[i]);
             parentPositions[i] = position;
             frontiers[i] = position >= startPosition
-                    ? earlierRows.get(position - startPosition).frontierAfter()
+                    ? frontiersAfter[position - startPosition]
                     : room.getEvent(position).getFrontierAfter();
         }
         int frontier = parentPositions.length == 0

@@ -64,23 +64,23 @@ public final class StoredEvent {
     }
 
     public int getBranchIndex() {
-        return createReader(BRANCH_OFFSET).readInt();
+        return ByteReader.getInt(data, offset + BRANCH_OFFSET);
     }
 
     public int getSequence() {
-        return createReader(SEQUENCE_OFFSET).readInt();
+        return ByteReader.getInt(data, offset + SEQUENCE_OFFSET);
     }
 
     public int getFrontierBefore() {
-        return createReader(FRONTIER_BEFORE_OFFSET).readInt();
+        return ByteReader.getInt(data, offset + FRONTIER_BEFORE_OFFSET);
     }
 
     public int getFrontierAfter() {
-        return createReader(FRONTIER_AFTER_OFFSET).readInt();
+        return ByteReader.getInt(data, offset + FRONTIER_AFTER_OFFSET);
     }
 
     public long getTimestamp() {
-        return createReader(TIMESTAMP_OFFSET).readLong();
+        return ByteReader.getLong(data, offset + TIMESTAMP_OFFSET);
     }
 
     int getOriginIndex() {

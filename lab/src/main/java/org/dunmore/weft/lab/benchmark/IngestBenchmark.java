@@ -1,0 +1,86 @@
+package org.dunmore.weft.lab.benchmark;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.wire.PackCodec;
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Measures the size of a gap and the CPU time to import and to serve it, without sockets or disks (docs/performance.md).
+ *
+ * <pre>
+ * write FILE EVENTS ORIGINS DELAY covering|every   generates a gap; DELAY is the number of events in flight
+ * read FILE                                        imports and serves it three times, first in a cold JVM
+ * </pre>
+ */
+public final class IngestBenchmark {
+    private static final int PACK_SIZE = 4096;
+    private static final int ROUND_COUNT = 3;
+
+    private IngestBenchmark() {}
+
+    public static void main(String[] arguments) throws IOException {
+        Path file = Path.of(arguments[1]);
+        if (arguments[0].equals("write")) {
+            Room room = new GapGenerator(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]))
+                    .generateRoom(Integer.parseInt(arguments[2]));
+            ByteWriter output = new ByteWriter();
+            room.getId().write(output);
+            output.writeList(encodePacks(room, arguments[5].equals("every")), (pack, writer) -> writer.writeSizedBytes(pack));
+            Files.write(file, output.toByteArray());
+            System.out.printf(Locale.ROOT, "%d events, %.1f bytes an event%n", room.getLength(), (double) output.size() / room.getLength());
+            return;
+        }
+        ByteReader input = new ByteReader(Files.readAllBytes(file));
+        RoomId roomId = RoomId.read(input);
+        List<byte[]> packs = input.readList(Integer.MAX_VALUE, "pack count", reader -> reader.readSizedBytes(PackCodec.MAX_BYTES, "pack length"));
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            RoomRegistry rooms = GapGenerator.createRegistry("receiver.test");
+            Room room = rooms.openRoom(roomId);
+            long startNanos = getCpuNanos();
+            packs.forEach(pack -> GapGenerator.importPack(rooms, room, PackCodec.decode(pack)));
+            long importedNanos = getCpuNanos();
+            encodePacks(room, false);
+            System.out.printf(Locale.ROOT, "%s: import %.2f, serve %.2f microseconds of CPU an event%n", round == 0 ? "cold" : "warm",
+                    (importedNanos - startNanos) / 1000.0 / room.getLength(), (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
+        }
+    }
+
+    private static List<byte[]> encodePacks(Room room, boolean signEveryEvent) {
+        List<byte[]> packs = new ArrayList<>();
+        for (int position = 0; position < room.getLength(); ) {
+            PackBuilder.Result result = PackBuilder.buildPack(room, position, room.getLength(), PACK_SIZE, _ -> false);
+            Pack pack = requireNonNull(result.pack());
+            packs.add(PackCodec.encode(signEveryEvent ? addAllSignatures(pack, result.events()) : pack));
+            position = result.endPosition();
+        }
+        return packs;
+    }
+
+    private static Pack addAllSignatures(Pack pack, List<StoredEvent> events) {
+        List<Pack.Entry> entries = new ArrayList<>();
+        for (Pack.Entry entry : pack.entries()) {
+            entries.add(new Pack.Entry(entry.origin(), entry.sequence(), entry.references(), entry.timestamp(), entry.body(),
+                    events.get(entries.size()).getSignature()));
+        }
+        return new Pack(pack.externalIds(), entries, pack.certificates());
+    }
+
+    /** Counts the compiler and the collector too. */
+    private static long getCpuNanos() {
+        return ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class).getProcessCpuTime();
+    }
+}
