@@ -240,6 +240,11 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public boolean isCatchingUp() {
+        return replicator.getReplicas().stream().anyMatch(RoomReplica::isCatchingUp);
+    }
+
+    @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
         RoomReplica replica = replicator.findReplica(roomId);
         return replica == null

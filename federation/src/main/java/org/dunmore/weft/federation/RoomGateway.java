@@ -46,6 +46,9 @@ public interface RoomGateway {
      */
     long getHandOverMillis(RoomId roomId, int position, String serverName);
 
+    /** Returns whether a large gap is arriving in any room, so that bulk work for clients should leave it the CPU. */
+    boolean isCatchingUp();
+
     RoomStatus getRoomStatus(RoomId roomId);
 
     /** Asks the reachable member servers whether they hold an event, and counts those that do, this one included. */

@@ -27,7 +27,10 @@ public final class ByteReader {
 
     /** Reads a big-endian integer without a reader. Shifts are faster than a VarHandle under the C1 compiler. */
     public static int getInt(byte[] bytes, int offset) {
-        return bytes[offset] << 24 | (bytes[offset + 1] & 0xFF) << 16 | (bytes[offset + 2] & 0xFF) << 8 | (bytes[offset + 3] & 0xFF);
+        return bytes[offset] << 24
+                | (bytes[offset + 1] & 0xFF) << 16
+                | (bytes[offset + 2] & 0xFF) << 8
+                | (bytes[offset + 3] & 0xFF);
     }
 
     public static long getLong(byte[] bytes, int offset) {
@@ -49,7 +52,7 @@ public final class ByteReader {
     /** Advances by {@code length} bytes and returns the offset of the first. */
     public int skip(int length) {
         if (length > limit - offset) {
-throw createTruncationException(length);
+            throw createTruncationException(length);
         }
         int start = offset;
         offset += length;

@@ -2,9 +2,6 @@ package org.dunmore.weft.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -53,9 +50,9 @@ public final class ByteWriter {
     public ByteWriter writeInt(int value) {
         ensureCapacity(Integer.BYTES);
         buffer[size] = (byte) (value >> 24);
-buffer[size + 1] = (byte) (value >> 16);
-buffer[size + 2] = (byte) (value >> 8);
-buffer[size + 3] = (byte) value;
+        buffer[size + 1] = (byte) (value >> 16);
+        buffer[size + 2] = (byte) (value >> 8);
+        buffer[size + 3] = (byte) value;
         size += Integer.BYTES;
         return this;
     }
@@ -113,7 +110,7 @@ buffer[size + 3] = (byte) value;
 
     private void ensureCapacity(int additionalBytes) {
         if (additionalBytes > buffer.length - size) {
-grow(additionalBytes);
+            grow(additionalBytes);
         }
     }
 

@@ -40,7 +40,7 @@ public final class EventCodec {
             long timestamp,
             EventBody body) {
         require(parents.length <= Event.MAX_PARENTS, "event has more than 64 parents");
- EventId.sort(parents);
+        EventId.sort(parents);
         validateLinks(roomReference, sequence, previous, parents);
         validateBody(roomReference, body);
         require(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
@@ -121,7 +121,7 @@ public final class EventCodec {
     }
 
     private static void validateLinks(EventId roomReference, int sequence, EventId previous, EventId[] parents) {
-require(sequence >= 1, "sequence is below 1");
+        require(sequence >= 1, "sequence is below 1");
         require((sequence == 1) == previous.equals(EventId.ZERO), "previous must be absent exactly at sequence 1");
         require(
                 roomReference.equals(EventId.ZERO) == (sequence == 1 && parents.length == 0),

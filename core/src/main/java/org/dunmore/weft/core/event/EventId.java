@@ -20,7 +20,12 @@ public final class EventId implements Comparable<EventId> {
 
     /** Creates the ID of four big-endian words. */
     public EventId(long word0, long word1, long word2, long word3) {
-        this(new ByteWriter(BYTES).writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3).toByteArray());
+        this(new ByteWriter(BYTES)
+                .writeLong(word0)
+                .writeLong(word1)
+                .writeLong(word2)
+                .writeLong(word3)
+                .toByteArray());
     }
 
     /** Takes ownership of {@code bytes}. */
@@ -89,7 +94,9 @@ public final class EventId implements Comparable<EventId> {
 
     @Override
     public int compareTo(EventId other) {
-        return word0 != other.word0 ? Long.compareUnsigned(word0, other.word0) : Arrays.compareUnsigned(bytes, other.bytes);
+        return word0 != other.word0
+                ? Long.compareUnsigned(word0, other.word0)
+                : Arrays.compareUnsigned(bytes, other.bytes);
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class Chains {
     /** The store records the first event of each branch in each window of this many positions. */
     private static final int SAMPLE_WINDOW = 1024;
 
-private static final int TIP_FILTER_MASK = 255;
+    private static final int TIP_FILTER_MASK = 255;
 
     private final KeyValueStore store;
     private final int roomNumber;
@@ -130,7 +130,8 @@ private static final int TIP_FILTER_MASK = 255;
 
     void extendBranch(Branch branch, EventId id, int sequence, int[] parentPositions, int position) {
         for (int parentPosition : parentPositions) {
-            Branch cited = tipCounts[parentPosition & TIP_FILTER_MASK] == 0 ? null : tipsByPosition.remove(parentPosition);
+            Branch cited =
+                    tipCounts[parentPosition & TIP_FILTER_MASK] == 0 ? null : tipsByPosition.remove(parentPosition);
             if (cited != null) {
                 tipCounts[parentPosition & TIP_FILTER_MASK]--;
                 cited.citingIndex = branch.index;
@@ -176,7 +177,7 @@ private static final int TIP_FILTER_MASK = 255;
         branch.origin.maxSequence = Math.max(branch.origin.maxSequence, branch.headSequence);
         if (branch.isTip()) {
             tipsByPosition.put(branch.headPosition, branch);
-tipCounts[branch.headPosition & TIP_FILTER_MASK]++;
+            tipCounts[branch.headPosition & TIP_FILTER_MASK]++;
         }
     }
 

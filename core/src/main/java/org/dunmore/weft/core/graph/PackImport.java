@@ -339,13 +339,13 @@ public final class PackImport {
     private List<NewRow> authorizeEvents() {
         List<NewRow> rows = new ArrayList<>(newCount);
         int[] frontiers = new int[Event.MAX_PARENTS + 1];
-int[] frontiersAfter = new int[newCount];
+        int[] frontiersAfter = new int[newCount];
         int startPosition = room.getLength();
         for (int index = 0; index < events.length; index++) {
             if (isNew(externalCount + index)) {
                 positions[externalCount + index] = startPosition + rows.size();
                 rows.add(authorizeEntry(index, frontiersAfter, frontiers));
-frontiersAfter[rows.size() - 1] = rows.getLast().frontierAfter();
+                frontiersAfter[rows.size() - 1] = rows.getLast().frontierAfter();
             }
         }
         return rows;

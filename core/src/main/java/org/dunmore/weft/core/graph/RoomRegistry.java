@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All rooms of one server, and the authoring of that server's own events. */
 public final class RoomRegistry {
-    private static final int SEGMENT_CACHE_BYTES = 12 << 20;
+    private static final int SEGMENT_CACHE_BYTES = 6 << 20;
     private static final long MAX_TIMESTAMP_ADVANCE_MILLIS = 300_000;
 
     final EventCodec codec = new EventCodec();

@@ -22,6 +22,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 public final class MemberAudit {
     // A handshake is about 3,000 bytes: 0.2 kbit/s while idle.
     private static final long ACTIVE_INTERVAL_MILLIS = 6000;
+    private static final long SWEEP_INTERVAL_MILLIS = 500;
     private static final long IDLE_INTERVAL_MILLIS = 120_000;
     private static final long METERED_INTERVAL_MILLIS = 900_000;
 
@@ -42,12 +43,36 @@ public final class MemberAudit {
     }
 
     public void start() {
+        if (context.settings().addresses().isEmpty() && replicator.getReplicas().isEmpty()) {
+            sweepDirectory();
+        }
+        scheduleAudit();
+    }
+
+    /** Nobody can dial a server behind NAT to return its rooms, so with an empty disk it calls on every server once. */
+    private void sweepDirectory() {
+        long now = context.scheduler().getNow();
+        List<Peer> remaining = peers.getDirectory().getPeers().stream()
+                .filter(peer ->
+                        !auditedMillis.containsKey(peer) && !peer.getName().equals(context.getServerName()))
+                .toList();
+        if (!remaining.isEmpty()) {
+            auditedMillis.put(remaining.getFirst(), now);
+            peers.getDialer().demand(remaining.getFirst(), Dialer.Demand.CONNECT);
+        }
+        if (!remaining.isEmpty()
+                || auditedMillis.size() <= context.settings().seeds().size()) {
+            context.scheduler().schedule(now + SWEEP_INTERVAL_MILLIS, this::sweepDirectory);
+        }
+    }
+
+    private void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
         scheduler.schedule(
                 scheduler.getNow() + ACTIVE_INTERVAL_MILLIS / 2 + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
                 () -> {
                     auditNextPeer(scheduler.getNow());
-                    start();
+                    scheduleAudit();
                 });
     }
 

@@ -93,7 +93,7 @@ public final class TreeDissemination implements Dissemination {
         }
         boolean settled = neighbors.stream().allMatch(Peer::isConnected)
                 && (neighbors.isEmpty() || neighbors.getFirst().equals(parent))
-                && neighbors.size() == Math.min(getNeighborCount(), candidates.size());
+                && neighbors.size() == Math.min(NEIGHBOR_COUNT, candidates.size());
         return settled ? nextMillis : Math.min(nextMillis, now + Dialer.LEASE_MILLIS / 2);
     }
 
@@ -103,8 +103,9 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public long getAnnounceIntervalMillis(RoomLink link) {
         boolean far = link.getPeer().isFar();
+        boolean metered = context.settings().metered() || link.getPeer().isMetered();
         return switch (link.getMode()) {
-            case LAZY -> far ? 5000 : 1000;
+            case LAZY -> metered ? 15_000 : far ? 5000 : 1000;
             case EAGER, NONE -> far ? 25_000 : 15_000;
         };
     }
@@ -133,10 +134,6 @@ public final class TreeDissemination implements Dissemination {
         return unreachable;
     }
 
-    private int getNeighborCount() {
-        return context.settings().metered() ? 1 : NEIGHBOR_COUNT;
-    }
-
     /** Returns the nearest usable candidates in order of preference, and probes those that could be better. */
     private List<Peer> selectNeighbors() {
         List<Peer> usable = new ArrayList<>();
@@ -144,7 +141,7 @@ public final class TreeDissemination implements Dissemination {
         int nearCount = 0;
         int probeCount = 0;
         for (Peer candidate : candidates) {
-            if (nearCount == getNeighborCount() || probeCount == MAX_PARALLEL_PROBES) {
+            if (nearCount == NEIGHBOR_COUNT || probeCount == MAX_PARALLEL_PROBES) {
                 break;
             }
             if (candidate.isUnreachable()) {
@@ -160,11 +157,11 @@ public final class TreeDissemination implements Dissemination {
         distancesPending = probeCount > 0;
         if (usable.isEmpty()) {
             failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.FAST_PROBE));
-        } else if (nearCount < getNeighborCount() && !context.settings().metered()) {
+        } else if (nearCount < NEIGHBOR_COUNT && !context.settings().metered()) {
             failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.PROBE));
         }
         usable.sort(Comparator.comparingInt(Peer::getDistanceClass));
-        return usable.subList(0, Math.min(usable.size(), getNeighborCount()));
+        return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
     }
 
     private void updateParent(List<Peer> neighbors, long now) {
@@ -231,8 +228,7 @@ public final class TreeDissemination implements Dissemination {
             if (peer.equals(parent)) {
                 link.setOwnMode(LinkMode.EAGER);
             } else {
-                boolean lazy = peer.equals(bridge)
-                        || (neighbors.contains(peer) && !context.settings().metered());
+                boolean lazy = peer.equals(bridge) || neighbors.contains(peer);
                 link.setOwnMode(lazy ? LinkMode.LAZY : LinkMode.NONE);
             }
         }
@@ -242,10 +238,8 @@ public final class TreeDissemination implements Dissemination {
         if (!neighbor.isFar()) {
             return true;
         }
-        return !context.settings().metered()
-                && !neighbor.isMetered()
-                && (rankedMembers.size() >= LARGE_ROOM_SIZE
-                        || now - Math.max(neighbor.getReachableSinceMillis(), replica.getLastBulkMillisOfAnyRoom())
-                                > SETTLE_MILLIS);
+        return ((rankedMembers.size() >= LARGE_ROOM_SIZE && !context.settings().metered())
+                || now - Math.max(neighbor.getReachableSinceMillis(), replica.getLastBulkMillisOfAnyRoom())
+                        > SETTLE_MILLIS);
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -28,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class JoinFetcher {
     private static final int MAX_CANDIDATES = 24;
     private static final int MAX_WAITING_JOINS = 4096;
+    private static final int MAX_RECONNECT_COUNT = 3;
     private static final long POLL_MILLIS = 50;
+
+    /** How long a join waits for gossip to name a candidate server, as it must just after a first start. */
+    private static final long DIRECTORY_TIMEOUT_MILLIS = 4000;
+
     private static final long CONNECT_TIMEOUT_MILLIS = 8000;
     private static final long UNREACHABLE_TIMEOUT_MILLIS = 1000;
     private static final long STALL_TIMEOUT_MILLIS = 15_000;
@@ -67,7 +73,7 @@ public final class JoinFetcher {
         joins.add(join);
         waitingCount++;
         if (joins.size() == 1) {
-            join.tryNextCandidate();
+            join.start();
         }
         return join.future;
     }
@@ -81,6 +87,9 @@ public final class JoinFetcher {
         final CompletableFuture<Void> future = new CompletableFuture<>();
         private final RoomId roomId;
         private final String userId;
+        private final List<String> candidateServers;
+        private final long directoryDeadline;
+        private int reconnectCount;
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
@@ -90,6 +99,26 @@ public final class JoinFetcher {
         Join(RoomId roomId, String userId, List<String> candidateServers) {
             this.roomId = roomId;
             this.userId = userId;
+            this.candidateServers = candidateServers;
+            directoryDeadline = context.scheduler().getNow() + DIRECTORY_TIMEOUT_MILLIS;
+        }
+
+        void start() {
+            long now = context.scheduler().getNow();
+            boolean known = candidateServers.stream()
+                    .map(peers.getDirectory()::findPeer)
+                    .allMatch(Objects::nonNull);
+            if (isJoined(roomId)) {
+                finish(null);
+            } else if (!known && now < directoryDeadline) {
+                context.scheduler().schedule(now + POLL_MILLIS, this::start);
+            } else {
+                collectCandidates();
+                tryNextCandidate();
+            }
+        }
+
+        private void collectCandidates() {
             RoomReplica replica = replicator.findReplica(roomId);
             Set<Peer> ordered = new LinkedHashSet<>();
             candidateServers.stream()
@@ -103,11 +132,9 @@ public final class JoinFetcher {
             ordered.stream().limit(MAX_CANDIDATES).forEach(candidates::add);
         }
 
-        void tryNextCandidate() {
+        private void tryNextCandidate() {
             attemptNumber++;
-            if (attemptNumber == 1 && isJoined(roomId)) {
-                finish(null);
-            } else if (!candidates.isEmpty()) {
+            if (!candidates.isEmpty()) {
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (anyForbidden) {
                 finish(new RemoteFailureException(
@@ -135,7 +162,13 @@ public final class JoinFetcher {
             long now = context.scheduler().getNow();
             if (peer.isConnected() && !replicator.openReplica(roomId).isSuspended(peer)) {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
-                link.fetchForJoin(userId, this::handleStatus);
+                Connection connection = requireNonNull(peer.getConnection());
+                link.fetchForJoin(userId, status -> {
+                    if (!connection.isOpen() && reconnectCount++ < MAX_RECONNECT_COUNT) {
+                        candidates.addFirst(peer);
+                    }
+                    handleStatus(status);
+                });
                 watchProgress(link, attemptNumber, now);
                 watchEvents(link, attemptNumber);
             } else if (now - startMillis
@@ -206,7 +239,7 @@ public final class JoinFetcher {
             if (joins.isEmpty()) {
                 joinsByRoom.remove(roomId);
             } else {
-                context.scheduler().schedule(0, joins.element()::tryNextCandidate);
+                context.scheduler().schedule(0, joins.element()::start);
             }
         }
     }

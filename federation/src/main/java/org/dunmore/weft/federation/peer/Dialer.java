@@ -108,9 +108,9 @@ public final class Dialer {
         this.scheduler = context.scheduler();
         this.manager = manager;
         metered = context.settings().metered();
-        // A failed probe is one SYN of 60 bytes: at most 3.4 kbit/s in all, and 210 bit/s if metered.
+        // A failed probe is one SYN of 60 bytes: at most 3.4 kbit/s in all, and 240 bit/s if metered.
         fastRetryBudget = new TokenBucket(metered ? 0.4 : 5, metered ? 1 : 2);
-        slowRetryBudget = new TokenBucket(metered ? 0.03 : 2, 1);
+        slowRetryBudget = new TokenBucket(metered ? 0.1 : 2, 1);
         alarm = new Alarm(scheduler, this::startDials);
     }
 

@@ -126,6 +126,10 @@ public final class RoomReplica {
         return replicator.getLastBulkMillis();
     }
 
+    public boolean isCatchingUp() {
+        return getNow() - getLastBulkMillis() < BUSY_INTERVAL_MILLIS || hasQueuedPacks();
+    }
+
     public int getPendingEventCount() {
         return inboundStreams.stream()
                 .mapToInt(InboundStream::getBacklogCount)

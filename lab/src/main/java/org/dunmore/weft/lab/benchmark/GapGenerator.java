@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.benchmark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +29,6 @@ import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.MemoryStore;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Traffic;
 
@@ -56,9 +57,17 @@ final class GapGenerator {
     /** An event reaches the other origins after {@code delayCount} further events. */
     GapGenerator(int originCount, int delayCount) {
         this.delayCount = delayCount;
-        origins = IntStream.range(0, originCount).mapToObj(index -> createIdentity("s" + index + ".test")).toList();
+        origins = IntStream.range(0, originCount)
+                .mapToObj(index -> createIdentity("s" + index + ".test"))
+                .toList();
         rooms.authorEvent(room, createJoin("@creator:creator.test"));
-        rooms.authorEvent(room, new EventBody("@creator:creator.test", EventTypes.JOIN_RULES, "", "{\"join_rule\":\"public\"}".getBytes(UTF_8)));
+        rooms.authorEvent(
+                room,
+                new EventBody(
+                        "@creator:creator.test",
+                        EventTypes.JOIN_RULES,
+                        "",
+                        "{\"join_rule\":\"public\"}".getBytes(UTF_8)));
         tips.addAll(room.getTipIds());
     }
 
@@ -78,14 +87,18 @@ final class GapGenerator {
     /** Returns a room with the joins and {@code messageCount} messages, each of which carries its own signature. */
     Room generateRoom(int messageCount) {
         int userCount = origins.size() * USERS_PER_ORIGIN;
-        double[] cumulativeWeights = IntStream.rangeClosed(1, userCount).mapToDouble(rank -> Math.pow(rank, -SENDER_ZIPF)).toArray();
+        double[] cumulativeWeights = IntStream.rangeClosed(1, userCount)
+                .mapToDouble(rank -> Math.pow(rank, -SENDER_ZIPF))
+                .toArray();
         Arrays.parallelPrefix(cumulativeWeights, Double::sum);
         for (int user = 0; user < userCount; user++) {
             addEvent(user, createJoin(getUserId(user)));
         }
         for (int index = 0; index < messageCount; index++) {
-            int user = Math.abs(Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[userCount - 1])) + 1);
-            String content = "{\"msgtype\":\"m.text\",\"body\":" + Json.MAPPER.writeValueAsString(text.generateBody(random)) + "}";
+            int user = Math.abs(
+                    Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[userCount - 1])) + 1);
+            String content = "{\"msgtype\":\"m.text\",\"body\":"
+                    + Json.MAPPER.writeValueAsString(text.generateBody(random)) + "}";
             addEvent(user, new EventBody(getUserId(user), EventTypes.MESSAGE, null, content.getBytes(UTF_8)));
         }
         storeEvents();
@@ -96,10 +109,19 @@ final class GapGenerator {
         ServerIdentity origin = origins.get(user % origins.size());
         Event head = heads.get(origin.certificate().key());
         EventId previous = head == null ? EventId.ZERO : head.id();
-        EventId[] parents = tips.stream().filter(tip -> !tip.equals(previous)).limit(Event.MAX_PARENTS).toArray(EventId[]::new);
+        EventId[] parents = tips.stream()
+                .filter(tip -> !tip.equals(previous))
+                .limit(Event.MAX_PARENTS)
+                .toArray(EventId[]::new);
         timestamp += random.nextInt(2);
-        Event event = codec.createEvent(room.getId().createEventId(), origin.certificate().key(),
-                head == null ? 1 : head.sequence() + 1, previous, parents, timestamp, body);
+        Event event = codec.createEvent(
+                room.getId().createEventId(),
+                origin.certificate().key(),
+                head == null ? 1 : head.sequence() + 1,
+                previous,
+                parents,
+                timestamp,
+                body);
         heads.put(event.origin(), event);
         signatures.put(event.id(), origin.signingKey().sign(EventCodec.getSignedBytes(event.id())));
         unstored.add(event);
@@ -114,7 +136,15 @@ final class GapGenerator {
     }
 
     private void storeEvents() {
-        importPack(rooms, room, Pack.fromEvents(unstored, signatures, origins.stream().map(origin -> origin.certificate().encoded()).toList()));
+        importPack(
+                rooms,
+                room,
+                Pack.fromEvents(
+                        unstored,
+                        signatures,
+                        origins.stream()
+                                .map(origin -> origin.certificate().encoded())
+                                .toList()));
         unstored.clear();
         signatures.clear();
     }

@@ -1,5 +1,11 @@
 package org.dunmore.weft.lab.benchmark;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -12,11 +18,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.wire.PackCodec;
-import static java.util.Objects.requireNonNull;
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
  * Measures the size of a gap and the CPU time to import and to serve it, without sockets or disks (docs/performance.md).
@@ -39,14 +40,20 @@ public final class IngestBenchmark {
                     .generateRoom(Integer.parseInt(arguments[2]));
             ByteWriter output = new ByteWriter();
             room.getId().write(output);
-            output.writeList(encodePacks(room, arguments[5].equals("every")), (pack, writer) -> writer.writeSizedBytes(pack));
+            output.writeList(
+                    encodePacks(room, arguments[5].equals("every")), (pack, writer) -> writer.writeSizedBytes(pack));
             Files.write(file, output.toByteArray());
-            System.out.printf(Locale.ROOT, "%d events, %.1f bytes an event%n", room.getLength(), (double) output.size() / room.getLength());
+            System.out.printf(
+                    Locale.ROOT,
+                    "%d events, %.1f bytes an event%n",
+                    room.getLength(),
+                    (double) output.size() / room.getLength());
             return;
         }
         ByteReader input = new ByteReader(Files.readAllBytes(file));
         RoomId roomId = RoomId.read(input);
-        List<byte[]> packs = input.readList(Integer.MAX_VALUE, "pack count", reader -> reader.readSizedBytes(PackCodec.MAX_BYTES, "pack length"));
+        List<byte[]> packs = input.readList(
+                Integer.MAX_VALUE, "pack count", reader -> reader.readSizedBytes(PackCodec.MAX_BYTES, "pack length"));
         for (int round = 0; round < ROUND_COUNT; round++) {
             RoomRegistry rooms = GapGenerator.createRegistry("receiver.test");
             Room room = rooms.openRoom(roomId);
@@ -54,8 +61,12 @@ public final class IngestBenchmark {
             packs.forEach(pack -> GapGenerator.importPack(rooms, room, PackCodec.decode(pack)));
             long importedNanos = getCpuNanos();
             encodePacks(room, false);
-            System.out.printf(Locale.ROOT, "%s: import %.2f, serve %.2f microseconds of CPU an event%n", round == 0 ? "cold" : "warm",
-                    (importedNanos - startNanos) / 1000.0 / room.getLength(), (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
+            System.out.printf(
+                    Locale.ROOT,
+                    "%s: import %.2f, serve %.2f microseconds of CPU an event%n",
+                    round == 0 ? "cold" : "warm",
+                    (importedNanos - startNanos) / 1000.0 / room.getLength(),
+                    (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
         }
     }
 
@@ -73,7 +84,12 @@ public final class IngestBenchmark {
     private static Pack addAllSignatures(Pack pack, List<StoredEvent> events) {
         List<Pack.Entry> entries = new ArrayList<>();
         for (Pack.Entry entry : pack.entries()) {
-            entries.add(new Pack.Entry(entry.origin(), entry.sequence(), entry.references(), entry.timestamp(), entry.body(),
+            entries.add(new Pack.Entry(
+                    entry.origin(),
+                    entry.sequence(),
+                    entry.references(),
+                    entry.timestamp(),
+                    entry.body(),
                     events.get(entries.size()).getSignature()));
         }
         return new Pack(pack.externalIds(), entries, pack.certificates());
@@ -81,6 +97,7 @@ public final class IngestBenchmark {
 
     /** Counts the compiler and the collector too. */
     private static long getCpuNanos() {
-        return ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class).getProcessCpuTime();
+        return ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+                .getProcessCpuTime();
     }
 }

@@ -65,6 +65,11 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
+    public boolean isCatchingUp() {
+        return false;
+    }
+
+    @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
         return new RoomStatus(List.of(), unreachableSince, 0);
     }

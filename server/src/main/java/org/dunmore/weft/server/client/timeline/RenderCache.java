@@ -15,7 +15,7 @@ final class RenderCache {
     static final int CHUNK_LENGTH = 256;
 
     /** Readers of one gap advance in turn, so this needs to hold only the distance between them. */
-    private static final int CACHE_BYTES = 12 << 20;
+    private static final int CACHE_BYTES = 6 << 20;
 
     /** The record, its strings and the array header. */
     private static final int EVENT_OVERHEAD_BYTES = 192;

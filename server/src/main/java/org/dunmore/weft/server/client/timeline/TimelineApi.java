@@ -36,7 +36,7 @@ public final class TimelineApi {
                 new RenderCache(),
                 new RoomSummaries(),
                 new SyncTokens(context.store(), rooms),
-                new WorkQueue(context.eventLoop()));
+                new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp));
         sync = new SyncEndpoint(services, context.eventLoop(), context.time());
         rooms.addAppendListener(sync::handleAppend);
         AutoSealer.startPolling(context);

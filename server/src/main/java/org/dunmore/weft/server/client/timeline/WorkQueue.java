@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class WorkQueue {
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+    /** During a catch-up, bulk tasks pause for this multiple of their time: servers further down wait for this one. */
+    private static final int CATCH_UP_PAUSE_FACTOR = 6;
+
     private final EventLoop eventLoop;
     private final ArrayDeque<Runnable> liveTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> bulkTasks = new ArrayDeque<>();
+    private final BooleanSupplier catchingUp;
     private boolean scheduled;
+    private boolean bulkPaused;
 
-    WorkQueue(EventLoop eventLoop) {
+    WorkQueue(EventLoop eventLoop, BooleanSupplier catchingUp) {
+        this.catchingUp = catchingUp;
         this.eventLoop = eventLoop;
     }
 
@@ -64,13 +71,32 @@ final class WorkQueue {
     private void runTurn() {
         try {
             runTasks(liveTasks);
-            runTasks(bulkTasks);
+            if (!bulkPaused && !bulkTasks.isEmpty()) {
+                runBulkTasks();
+            }
         } finally {
             scheduled = false;
-            if (!liveTasks.isEmpty() || !bulkTasks.isEmpty()) {
+            if (!liveTasks.isEmpty() || (!bulkPaused && !bulkTasks.isEmpty())) {
                 scheduleTurn();
             }
         }
+    }
+
+    private void runBulkTasks() {
+        long startNanos = System.nanoTime();
+        runTasks(bulkTasks);
+        if (catchingUp.getAsBoolean()) {
+            bulkPaused = true;
+            var _ = eventLoop.schedule(
+                    this::resumeBulkTasks,
+                    CATCH_UP_PAUSE_FACTOR * (System.nanoTime() - startNanos),
+                    TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void resumeBulkTasks() {
+        bulkPaused = false;
+        scheduleTurn();
     }
 
     private static void runTasks(ArrayDeque<Runnable> tasks) {
