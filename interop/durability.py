@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""Checks that servers on other machines keep every message that they confirmed, while you cut their power.
+
+  durability.py send RECORD SECONDS NAME=URL...   chats in one room and records each confirmed event
+  durability.py verify RECORD own|all             reads the history back from each server
+
+The servers need open registration and no rate limit. "own" requires each server to hold what it confirmed itself, which
+shows durability while the servers are cut off from each other. "all" requires everything everywhere, in one order.
+"""
+
+import http.client
+import json
+import sys
+import time
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+SENDERS_PER_SERVER = 8
+
+
+class Client:
+    """One connection to a server's client API."""
+
+    def __init__(self, url: str, token: str = "") -> None:
+        self.connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=20)
+        self.token = token
+
+    def send_request(self, method: str, path: str, body: object = None) -> Any:
+        try:
+            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+            payload = None if body is None else json.dumps(body)
+            self.connection.request(method, "/_matrix/client/v3" + path, payload, headers)
+            response = self.connection.getresponse()
+            content = json.load(response)
+        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+            self.connection.close()
+            raise OSError(f"{method} {path}: {error}") from error
+        if response.status != 200:
+            raise OSError(f"{method} {path}: status {response.status}: {content}")
+        return content
+
+
+def send_messages(client: Client, room_id: str, sender_index: int, deadline: float) -> list[str]:
+    """Repeats each transaction until it is confirmed, and returns the event IDs."""
+    event_ids: list[str] = []
+    while time.monotonic() < deadline:
+        transaction_id = f"{sender_index}-{len(event_ids)}"
+        try:
+            path = f"/rooms/{room_id}/send/m.room.message/{transaction_id}"
+            event_ids.append(
+                client.send_request("PUT", path, {"msgtype": "m.text", "body": transaction_id})["event_id"]
+            )
+        except OSError:
+            time.sleep(0.2)
+    return event_ids
+
+
+def record_sends(record_file: Path, seconds: float, urls: dict[str, str]) -> None:
+    servers: list[dict[str, Any]] = []
+    room_id = ""
+    for url in urls.values():
+        registration = {"username": f"user{time.time_ns()}", "auth": {"type": "m.login.dummy"}}
+        client = Client(url, Client(url).send_request("POST", "/register", registration)["access_token"])
+        if room_id:
+            client.send_request("POST", f"/join/{room_id}?via={next(iter(urls))}", {})
+        else:
+            room_id = client.send_request("POST", "/createRoom", {"preset": "public_chat"})["room_id"]
+        servers.append({"url": url, "token": client.token, "event_ids": []})
+    deadline = time.monotonic() + seconds
+    senders = servers * SENDERS_PER_SERVER
+    with ThreadPoolExecutor(len(senders)) as executor:
+        futures = [
+            executor.submit(send_messages, Client(server["url"], server["token"]), room_id, index, deadline)
+            for index, server in enumerate(senders)
+        ]
+        for server, future in zip(senders, futures, strict=True):
+            server["event_ids"] += future.result()
+    record_file.write_text(json.dumps({"room_id": room_id, "servers": servers}))
+
+
+def read_messages(client: Client, room_id: str) -> list[Any]:
+    events: list[Any] = []
+    page = {"end": ""}
+    while "end" in page:
+        start = f"&from={urllib.parse.quote(page['end'])}" if page["end"] else ""
+        page = client.send_request("GET", f"/rooms/{room_id}/messages?dir=b&limit=1000{start}")
+        events += page["chunk"]
+    return [event for event in events if event["type"] == "m.room.message"]
+
+
+def verify_record(record_file: Path, require_all: bool) -> bool:
+    record = json.loads(record_file.read_text())
+    all_ids = {event_id for server in record["servers"] for event_id in server["event_ids"]}
+    histories: set[tuple[str, ...]] = set()
+    passed = True
+    for server in record["servers"]:
+        events = read_messages(Client(server["url"], server["token"]), record["room_id"])
+        history = tuple(event["event_id"] for event in events)
+        histories.add(history)
+        expected_ids = all_ids if require_all else set(server["event_ids"])
+        missing_count = len(expected_ids - set(history))
+        repeated_count = len(events) - len({event["content"]["body"] for event in events})
+        print(f"{server['url']}: {len(expected_ids)} expected, {missing_count} missing, {repeated_count} repeated")
+        passed = passed and len(expected_ids) > 0 and missing_count == 0 and repeated_count == 0
+    print(f"{len(histories)} distinct histories")
+    return passed and (len(histories) == 1 or not require_all)
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["send", record_name, duration, *pairs] if pairs:
+            record_sends(Path(record_name), float(duration), dict(pair.split("=", 1) for pair in pairs))
+        case ["verify", record_name, "own" | "all" as scope]:
+            sys.exit(0 if verify_record(Path(record_name), scope == "all") else 1)
+        case _:
+            sys.exit(__doc__)
