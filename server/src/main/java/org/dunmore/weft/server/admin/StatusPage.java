@@ -45,7 +45,7 @@ final class StatusPage {
                 Html.format(
                         """
                 <p>Clock: {}. Key generation {}. {}</p>
-                <h2>Rooms ({})</h2>{}
+                <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
                 <p>A server connects to a few neighbours only, and reaches the rest through them.</p>{}
@@ -54,6 +54,9 @@ final class StatusPage {
                         status.generation(),
                         disk,
                         status.rooms().size(),
+                        status.rooms().size() > MAX_ROOM_ROWS
+                                ? "; the " + MAX_ROOM_ROWS + " with the most lag and events"
+                                : "",
                         renderTable(
                                 List.of("Room", "Events", "Tips", "Servers", "Lag"),
                                 rooms.map(StatusPage::renderRoomRow)),

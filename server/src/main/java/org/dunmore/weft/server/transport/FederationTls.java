@@ -64,8 +64,7 @@ public final class FederationTls {
         parameters.setNeedClientAuth(true);
         parameters.setApplicationProtocols(new String[] {Protocol.APPLICATION_PROTOCOL});
         parameters.setSignatureSchemes(new String[] {"ed25519"});
-        // The native provider has no X25519.
-        parameters.setNamedGroups(new String[] {"secp256r1"});
+        parameters.setNamedGroups(new String[] {"x25519"});
         engine.setSSLParameters(parameters);
         return engine;
     }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** One federation socket: plain TCP at first, then length-prefixed frames over TLS. */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
     private static final int LENGTH_BYTES = 3;
+
+    /** Far above what the protocol queues. It bounds TLS's own replies, such as key updates, to a peer that never reads. */
+    static final int MAX_QUEUED_BYTES = 8 << 20;
 
     private final Channel channel;
     private final FederationTls tls;
@@ -34,6 +38,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         this.tls = tls;
         this.outbound = outbound;
         this.listener = listener;
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
         channel.pipeline().addLast(this);
     }
 
@@ -104,7 +109,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (sslHandler == null && !outbound) {
+        if (sslHandler == null && !outbound && listener.admitHandshake(this)) {
             // Most inbound connections are probes that send nothing, so the TLS engine is created this late.
             startTls();
             context.pipeline().fireChannelRead(message);
@@ -114,7 +119,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         byte[] frame = ByteBufUtil.getBytes(buffer);
         buffer.release();
         if (!secured) {
-            fail(new SSLException("peer sent data outside TLS"));
+            fail(new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address"));
         } else if (!closed) {
             listener.onFrame(this, frame);
         }
@@ -136,6 +141,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (!channel.isWritable()) {
+            // Deferred, because Netty reports this from inside a write.
+            channel.eventLoop().execute(() -> fail(null));
+        }
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
         fail(null);
     }
@@ -147,6 +160,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     /** Receives a connection's events on the event loop. */
     interface Listener {
+        /** Returns whether an inbound connection that has sent its first bytes may start TLS. */
+        boolean admitHandshake(PeerConnection connection);
+
         void onSecured(PeerConnection connection, ServerCertificate peer, int roundTripMillis);
 
         void onFrame(PeerConnection connection, byte[] frame);

@@ -9,12 +9,15 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
-/** Bounds the number and the age of inbound connections that have not completed TLS. */
+/** Bounds the number, the age and the rate of inbound connections that have not completed TLS. */
 final class PendingHandshakes {
     static final int MAX_COUNT = 512;
 
     /** Servers behind one NAT share an address, so this is well above 1. */
     static final int MAX_COUNT_PER_ADDRESS = 64;
+
+    /** For each sweep interval. A handshake takes about 3 ms, so one address gets at most 8% of the event loop. */
+    static final int MAX_STARTS_PER_ADDRESS = 128;
 
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int SWEEP_SECONDS = 5;
@@ -24,8 +27,10 @@ final class PendingHandshakes {
 
     private final Map<InetAddress, Integer> countsByAddress = new HashMap<>();
 
+    private final Map<InetAddress, Integer> recentStartsByAddress = new HashMap<>();
+
     PendingHandshakes(EventLoop eventLoop) {
-        var _ = eventLoop.scheduleWithFixedDelay(this::abortExpired, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+        var _ = eventLoop.scheduleWithFixedDelay(this::runSweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
     /** At a limit it aborts the oldest connection, not the new one: idle sockets then cannot lock out real peers. */
@@ -40,6 +45,13 @@ final class PendingHandshakes {
         countsByAddress.merge(address, 1, Integer::sum);
     }
 
+    /** Counts a start of TLS on {@code connection}, and returns false if its address has exceeded its rate. */
+    boolean admitStart(PeerConnection connection) {
+        Arrival arrival = arrivals.get(connection);
+        return arrival != null
+                && recentStartsByAddress.merge(arrival.address(), 1, Integer::sum) <= MAX_STARTS_PER_ADDRESS;
+    }
+
     void remove(PeerConnection connection) {
         Arrival arrival = arrivals.remove(connection);
         if (arrival != null) {
@@ -47,7 +59,8 @@ final class PendingHandshakes {
         }
     }
 
-    private void abortExpired() {
+    private void runSweep() {
+        recentStartsByAddress.clear();
         long nowNanos = System.nanoTime();
         boolean aborted = true;
         while (aborted) {

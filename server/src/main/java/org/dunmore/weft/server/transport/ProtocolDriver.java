@@ -202,6 +202,11 @@ public final class ProtocolDriver {
 
     private final class ConnectionListener implements PeerConnection.Listener {
         @Override
+        public boolean admitHandshake(PeerConnection connection) {
+            return pendingHandshakes.admitStart(connection);
+        }
+
+        @Override
         public void onSecured(PeerConnection connection, ServerCertificate peer, int roundTripMillis) {
             counters.handshakeCount++;
             if (connection.isOutbound()) {

@@ -3,7 +3,10 @@ package org.dunmore.weft.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +66,7 @@ class ProtocolDriverTest {
         connectPeers();
         beta.emitEffects(new Effect.SetReading(INBOUND_ID, false), new Effect.Send(INBOUND_ID, new byte[1]));
         assertThat(alpha.frames.poll(30, TimeUnit.SECONDS)).hasSize(1);
-        int frameCount = 100;
+        int frameCount = PeerConnection.MAX_QUEUED_BYTES / Protocol.MAX_FRAME_BYTES - 2;
         for (int index = 0; index < frameCount; index++) {
             alpha.emitEffects(new Effect.Send(1, new byte[Protocol.MAX_FRAME_BYTES]));
         }
@@ -113,6 +116,46 @@ class ProtocolDriverTest {
         for (Socket socket : sockets) {
             socket.close();
         }
+    }
+
+    @Test
+    void closesAConnectionWhosePeerLeavesTooMuchUnread() throws Exception {
+        connectPeers();
+        beta.emitEffects(new Effect.SetReading(INBOUND_ID, false), new Effect.Send(INBOUND_ID, new byte[1]));
+        assertThat(alpha.frames.poll(30, TimeUnit.SECONDS)).hasSize(1);
+        for (int bytes = 0; bytes < 3 * PeerConnection.MAX_QUEUED_BYTES; bytes += Protocol.MAX_FRAME_BYTES) {
+            alpha.emitEffects(new Effect.Send(1, new byte[Protocol.MAX_FRAME_BYTES]));
+        }
+        assertThat(alpha.takeInput()).isEqualTo("closed 1");
+    }
+
+    @Test
+    void limitsTheHandshakeRateOfEachAddress() throws Exception {
+        PendingHandshakes pending = new PendingHandshakes(alpha.eventLoop);
+        // One task, so that no sweep runs in between.
+        List<Boolean> admitted = alpha.eventLoop
+                .submit(() -> {
+                    List<Boolean> results = new ArrayList<>();
+                    for (int index = 0; index < PendingHandshakes.MAX_STARTS_PER_ADDRESS + 2; index++) {
+                        String host = index <= PendingHandshakes.MAX_STARTS_PER_ADDRESS ? "127.0.0.1" : "127.0.0.2";
+                        PeerConnection connection = new PeerConnection(
+                                new EmbeddedChannel() {
+                                    @Override
+                                    protected SocketAddress remoteAddress0() {
+                                        return new InetSocketAddress(host, 1);
+                                    }
+                                },
+                                null,
+                                false,
+                                null);
+                        pending.add(connection);
+                        results.add(pending.admitStart(connection));
+                        pending.remove(connection);
+                    }
+                    return results;
+                })
+                .get();
+        assertThat(admitted).containsOnlyOnce(false).endsWith(false, true);
     }
 
     @Test

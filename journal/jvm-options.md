@@ -1,0 +1,49 @@
+# JVM options: start time and resident memory
+
+All figures are from a shared 32-core host at load 35–55, with servers pinned to one core. CPU times varied by about 20% between
+equal runs; memory figures by about 2%.
+
+## Start time
+
+**Problem.** The first server took 3.0–4.0 s to its first response with an empty store. The limit is 3 s with 4,000,000 events.
+
+| Change, cumulative | Seconds, three runs |
+|---|---|
+| Native libraries extracted at build time | 3.13–3.61 |
+| Jar signatures and foreign native libraries removed | 3.32–3.70: no gain by itself, but the JVM does not cache classes of signed jars. Jars shrank from 121 to 23 MiB. |
+| Ahead-of-time cache from `TrainingRun` | 1.90–2.23 |
+| `server --config FILE` bypasses picocli; C1 only (not measured apart) | 0.84–1.00 (1.62–1.74 without the cache) |
+| The same with 4,000,000 events in 51 rooms, 645 MB, after SIGKILL, page cache warm | 1.30–1.67 (2.35–2.47 without the cache) |
+
+A class-load log showed that no picocli class came from the cache, and that picocli filled the time from 0.39 s to 1.2 s of a 2.3 s
+start. `-XX:ArchiveRelocationMode=0` leaves start time unchanged and moves 21 MiB a process from private to shared memory. The cache
+adds 15–20 s to a build.
+
+## Resident memory
+
+**Problem.** `heal-pair` peaked at 309 MiB; the limit is 256. At the peak: heap 142, cache file 52, anonymous and malloc 61,
+libraries 32, code 12. Only 48–54 MB of the heap was live. The serial collector of JDK 25 grows the old generation up to `-Xmx`
+before its first full collection, so `-Xms40m` had no effect.
+
+One run of two servers for each row, with 200,000 events a side. CPU is one server's, from the heal until its client has caught up.
+
+| Options | Peak MiB | CPU s (of which C2) |
+|---|---|---|
+| `-Xmx144m` | 309 | |
+| `-Xmx104m` | 261–267 | 11.1 (3.1) |
+| and no method profiles from the cache | 268–279 | 11.3 (3.3) |
+| `-Xmx104m` and less inlining (`FreqInlineSize=100 InlineSmallCode=1000 MaxInlineLevel=9`) | 253–255 | 9.4 (1.7) |
+| and a 12 MB limit for each compilation, with `Unsafe` allowed | 254–256 | 10.6 (2.1) |
+| Less inlining, `Unsafe` allowed, no cache | 248–249 | 9.4 (2.1) |
+| `-Xmx104m`, C1 only | 234–235 | 9.4 |
+| C1, soft limit of 96 MiB, one malloc arena, 2 MiB memtables | 220–223 | 10.4; RocksDB's threads rose from 0.2 to 0.75 |
+| C1, soft limit of 108 MiB, 24 MiB young generation, 4 MiB memtables (**chosen**) | 230–231 | 7.2 |
+| and `Unsafe` allowed for Netty | 231–233 | 7.3 |
+| The chosen options with C2 and less inlining | 239–244 | 8.3 (1.0) |
+
+A low `-Xmx` meets the limit, but the named limits of the caches and buffers add up to more than 104 MiB, so a peak that a peer or
+clients can cause would end the process. `HeapGrowthLimiter` requests a full collection whenever the heap has grown. `-Xms` then
+bounds the heap until live data needs more, and `-Xmx` can be 512 MiB. Resident memory can exceed 256 MiB in that case.
+
+**Cost.** About 24 full collections of 45–90 ms in a run. Collection takes 1.7 of the 7.2 CPU-seconds. The likely cause is that
+everything which passes through the segment, pack and render caches lives long enough to be promoted.
