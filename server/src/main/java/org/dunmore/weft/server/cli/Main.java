@@ -16,6 +16,8 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         version = "Weft 0.1.0",
+        description =
+                "Weft, a federated chat server. The launcher adds the commands demo, cluster, scenario, simulate and prepare.",
         subcommands = {
             FederationCommand.class,
             InitCommand.class,
