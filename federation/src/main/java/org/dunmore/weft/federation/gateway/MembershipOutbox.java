@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipOutbox {
     private static final long ACTIVE_INTERVAL_MILLIS = 500;
     private static final long DORMANT_INTERVAL_MILLIS = 10_000;
+
+    /** A connection that outlives an offer by this long works both ways, so a peer gains nothing by not answering. */
+    private static final long RECEIPT_TIMEOUT_MILLIS = 15_000;
+
     private static final int MAX_HAND_OVER_RECORDS = 16_384;
     private static final List<String> STRIPPED_TYPES = List.of(
             EventTypes.CREATE,
@@ -65,6 +69,12 @@ public final class MembershipOutbox {
         boolean delivered;
 
         boolean withdrawing;
+
+        /** The connection that last carried the message, and when it first did. */
+        @Nullable
+        Connection sentConnection;
+
+        long sentMillis;
 
         Entry(Room room, int position) {
             this.room = room;
@@ -126,19 +136,23 @@ public final class MembershipOutbox {
             return;
         }
         if (!entry.invite) {
-            handOverMillis.putIfAbsent(entry.eventId, context.scheduler().getNow());
-            if (handOverMillis.size() > MAX_HAND_OVER_RECORDS) {
-                handOverMillis.pollFirstEntry();
-            }
-            if (receipt.settled() || entry.room.getServers().isJoined(entry.getServerName())) {
-                removeEntry(entry);
-            }
+            recordHandOver(entry, receipt.settled());
         } else if (entry.withdrawing) {
             removeEntry(entry);
         } else if (receipt.settled() && !entry.delivered) {
             entry.delivered = true;
             entry.backoff.reset();
             context.store().put(entry.getKey(), new byte[1]);
+        }
+    }
+
+    private void recordHandOver(Entry entry, boolean settled) {
+        handOverMillis.putIfAbsent(entry.eventId, context.scheduler().getNow());
+        if (handOverMillis.size() > MAX_HAND_OVER_RECORDS) {
+            handOverMillis.pollFirstEntry();
+        }
+        if (settled || entry.room.getServers().isJoined(entry.getServerName())) {
+            removeEntry(entry);
         }
     }
 
@@ -180,6 +194,12 @@ public final class MembershipOutbox {
             if (connection != null && now >= entry.backoff.getEndMillis()) {
                 entry.backoff.recordFailure(now);
                 connection.send(message);
+                if (!connection.equals(entry.sentConnection)) {
+                    entry.sentConnection = connection;
+                    entry.sentMillis = now;
+                } else if (!entry.invite && now - entry.sentMillis >= RECEIPT_TIMEOUT_MILLIS) {
+                    recordHandOver(entry, false);
+                }
             }
             alarm.wakeAfter(ACTIVE_INTERVAL_MILLIS);
         }
