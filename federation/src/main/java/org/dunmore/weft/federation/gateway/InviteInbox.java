@@ -27,16 +27,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** The invites that other servers have delivered for local users. */
 public final class InviteInbox {
     /** Further invites from that server wait in its outbox. */
-    private static final int MAX_INVITES_PER_PEER = 2048;
+    private static final int MAX_BYTES_PER_PEER = 1 << 20;
 
     private final NodeContext context;
-    private final Map<String, Integer> countsByPeer = new HashMap<>();
+    private final Map<String, Integer> bytesByPeer = new HashMap<>();
     private final List<Consumer<String>> listeners = new ArrayList<>();
 
     public InviteInbox(NodeContext context) {
         this.context = context;
         context.store().scanPrefix(Table.INBOUND_INVITES.createKey(), (_, value) -> {
-            countsByPeer.merge(getInvitingServer(decodeInvite(value)), 1, Integer::sum);
+            bytesByPeer.merge(getInvitingServer(decodeInvite(value)), value.length, Integer::sum);
             return true;
         });
     }
@@ -64,11 +64,9 @@ public final class InviteInbox {
     }
 
     public void deleteInvite(String userId, RoomId roomId) {
-        findInvitingServer(userId, roomId).ifPresent(serverName -> {
-            countsByPeer.merge(serverName, -1, Integer::sum);
-            context.store().delete(createKey(userId, roomId));
+        if (removeStoredInvite(userId, roomId)) {
             listeners.forEach(listener -> listener.accept(userId));
-        });
+        }
     }
 
     /** Stores or withdraws an invite, and confirms that once it is durable. */
@@ -91,16 +89,26 @@ public final class InviteInbox {
             }
         } else if (!Identifiers.isUserOfServer(member.sender(), peerName)) {
             throw new MalformedDataException("the inviting user does not belong to " + peerName);
-        } else if (countsByPeer.getOrDefault(peerName, 0) >= MAX_INVITES_PER_PEER) {
+        } else if (bytesByPeer.getOrDefault(peerName, 0) >= MAX_BYTES_PER_PEER) {
             settled = false;
         } else {
-            findInvitingServer(userId, invite.roomId()).ifPresent(name -> countsByPeer.merge(name, -1, Integer::sum));
-            countsByPeer.merge(peerName, 1, Integer::sum);
-            context.store().put(createKey(userId, invite.roomId()), MessageCodec.encode(invite));
+            removeStoredInvite(userId, invite.roomId());
+            byte[] value = MessageCodec.encode(invite);
+            bytesByPeer.merge(peerName, value.length, Integer::sum);
+            context.store().put(createKey(userId, invite.roomId()), value);
             listeners.forEach(listener -> listener.accept(userId));
         }
         Receipt receipt = new Receipt(invite.roomId(), invite.eventId(), settled);
         context.scheduler().runAfterSync(() -> connection.send(receipt));
+    }
+
+    private boolean removeStoredInvite(String userId, RoomId roomId) {
+        byte[] value = context.store().get(createKey(userId, roomId));
+        if (value != null) {
+            bytesByPeer.merge(getInvitingServer(decodeInvite(value)), -value.length, Integer::sum);
+            context.store().delete(createKey(userId, roomId));
+        }
+        return value != null;
     }
 
     /** While this server follows the room, the room's own state says who is invited. */
