@@ -39,6 +39,7 @@ public final class PackImport {
 
     // Costs in units of about a microsecond, for fair queueing.
     private static final int EVENT_COST = 3;
+    private static final int WEIGHT_PER_COST = 512;
     private static final int SIGNATURE_COST = 45;
     private static final int STORED_LOOKUP_COST = 100;
 
@@ -61,6 +62,7 @@ public final class PackImport {
     private final Event[] events;
     private final Map<ServerKey, ServerCertificate> certificates = new HashMap<>();
     private final IntArrayList duplicatePositions = new IntArrayList();
+    private int weight;
     private int resolvedCount;
     private int newCount;
     private int forkTipCount;
@@ -77,11 +79,12 @@ public final class PackImport {
         positions = new int[ids.length];
         likelyOrigins = new Origin[externalCount];
         for (Pack.Entry entry : pack.entries()) {
+            weight += entry.getWeight();
             if (entry.sequence() > 1 && entry.references()[0] < externalCount) {
                 likelyOrigins[entry.references()[0]] = room.getChains().findOrigin(entry.origin());
             }
         }
-        cost = (long) EVENT_COST * events.length;
+        cost = (long) EVENT_COST * events.length + weight / WEIGHT_PER_COST + externalCount / 8;
     }
 
     /** Looks up a bounded number of the events outside the pack that it cites. */
@@ -183,7 +186,7 @@ public final class PackImport {
     }
 
     public int getWeight() {
-        return pack.entries().stream().mapToInt(Pack.Entry::getWeight).sum();
+        return weight;
     }
 
     public int getNewCount() {
@@ -266,7 +269,7 @@ public final class PackImport {
         Set<ServerKey> tipOrigins = new HashSet<>();
         int extraTipCount = 0;
         for (int tip = cited.nextClearBit(externalCount); tip < ids.length; tip = cited.nextClearBit(tip + 1)) {
-            extraTipCount += tipOrigins.add(events[tip - externalCount].origin()) ? 0 : 1;
+            extraTipCount += !isNew(tip) || tipOrigins.add(events[tip - externalCount].origin()) ? 0 : 1;
         }
         if (extraTipCount > Pack.MAX_FORK_TIPS) {
             throw new MalformedDataException("pack has " + extraTipCount + " fork tips, above " + Pack.MAX_FORK_TIPS);
@@ -402,9 +405,13 @@ public final class PackImport {
             if (origin != null) {
                 certificates.put(key, origin.getCertificate());
             } else {
+                Set<ServerKey> certifiedKeys = new HashSet<>();
                 for (byte[] encoded : pack.certificates()) {
                     cost += 2 * SIGNATURE_COST;
                     ServerCertificate verified = trustRoot.verify(encoded);
+                    if (!certifiedKeys.add(verified.key())) {
+                        throw new MalformedDataException("pack has two certificates for origin " + verified.key());
+                    }
                     Origin known = room.getChains().findOrigin(verified.key());
                     certificates.putIfAbsent(verified.key(), known != null ? known.getCertificate() : verified);
                 }

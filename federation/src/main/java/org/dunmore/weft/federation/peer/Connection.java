@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An authenticated connection: its liveness, its queued work in each direction, and back-pressure. */
 public final class Connection {
+    /** The overhead that a repeated response is charged, which holds such responses to 500 kB/s. */
+    public static final int SENT_BYTES_PER_COST = 10;
+
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 

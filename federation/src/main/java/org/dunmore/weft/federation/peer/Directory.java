@@ -34,6 +34,9 @@ public final class Directory {
     private static final int REVOCATION_RECORD = 2;
     private static final int RECORD_COST = 300;
 
+    /** A changed descriptor wakes every room of its server, and a server can change its own without end. */
+    private static final int REPLACEMENT_COST = 5000;
+
     /** A server that changes its descriptor faster than this has the change passed on by digests alone. */
     private static final long MIN_FORWARD_INTERVAL_MILLIS = 30_000;
 
@@ -157,13 +160,19 @@ public final class Directory {
             }
         });
         sendRecords(connection, missing);
-        return message.hashes().size() + 20L * missing.size();
+        return message.hashes().size()
+                + missing.stream().mapToLong(record -> record.length).sum() / Connection.SENT_BYTES_PER_COST;
     }
 
     long handleRecords(DirectoryRecords message) {
-        return message.records().stream()
-                .mapToLong(record -> addRecord(record) ? RECORD_COST : 2)
-                .sum();
+        long cost = 0;
+        for (byte[] record : message.records()) {
+            int formerVersion = version;
+            int formerCount = records.size();
+            cost += addRecord(record) ? RECORD_COST : 2;
+            cost += version != formerVersion && records.size() == formerCount ? REPLACEMENT_COST : 0;
+        }
+        return cost;
     }
 
     static void sendRecords(Connection connection, List<byte[]> records) {

@@ -198,7 +198,8 @@ final class OutboundStream implements Connection.Lane {
             startPack(pendingPack, held, limit);
         }
         if (link.getBudget().recordServed(replica.getNow(), eventCount, room.getLength())) {
-            connection.chargeOverhead(cost + eventCount, "repeated history");
+            int byteCount = pendingPack == null ? 0 : pendingPack.length;
+            connection.chargeOverhead(cost + byteCount / Connection.SENT_BYTES_PER_COST, "repeated history");
         }
         return cost;
     }
