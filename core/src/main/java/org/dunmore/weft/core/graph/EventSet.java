@@ -89,6 +89,24 @@ public final class EventSet {
         }
     }
 
+    /** Adds the ancestors of this set's events below {@code endPosition}, and returns how many rows it read. */
+    public int addAncestors(int endPosition) {
+        int startPosition = findFirstGapBound();
+        BitSet citedOffsets = new BitSet();
+        for (int position = endPosition - 1; position >= startPosition; position--) {
+            StoredEvent event = room.getEvent(position);
+            if (citedOffsets.get(position - startPosition) || contains(event)) {
+                add(event);
+                for (int parentPosition : event.getParentPositions()) {
+                    if (parentPosition >= startPosition) {
+                        citedOffsets.set(parentPosition - startPosition);
+                    }
+                }
+            }
+        }
+        return Math.max(0, endPosition - startPosition);
+    }
+
     /** Adds each branch whose head was first cited by an event of this set, transitively. */
     public void addCitedBranches() {
         addCitedBranches(room.getChains().getBranchesByHeadPosition());

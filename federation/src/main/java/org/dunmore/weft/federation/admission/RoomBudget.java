@@ -14,7 +14,9 @@ public final class RoomBudget {
     private static final long OWN_FORK_EXPIRY_MILLIS = 3_600_000;
     private static final long MAX_FORK_DELAY_MILLIS = 3_600_000;
     private static final long SERVING_INTERVAL_MILLIS = 600_000;
-    private static final int FREE_SERVED_EVENTS = 10_000;
+
+    /** More than a usual pack of 4,096 events, whose worth shows only when it is complete. */
+    private static final int PROGRESS_CREDIT_BYTES = 256 * 1024;
 
     private final Backoff faults = new Backoff(1000, 300_000);
     private long suspendedUntil = Scheduler.DISTANT_PAST;
@@ -23,6 +25,8 @@ public final class RoomBudget {
     private long lastOwnForkMillis;
     private int forkTipCount;
     private long mergeIntervalEnd = Scheduler.DISTANT_PAST;
+    private int progressCreditBytes = PROGRESS_CREDIT_BYTES;
+    private boolean lastPackUseful = true;
     private long servedCount;
     private long servingIntervalEnd = Scheduler.DISTANT_PAST;
 
@@ -38,6 +42,7 @@ public final class RoomBudget {
     /** Suspends the peer for a time that doubles with each fault. */
     public void recordFault(long now, String cause) {
         faults.recordFailure(now);
+        progressCreditBytes = 0;
         suspend(faults.getEndMillis(), cause);
     }
 
@@ -63,6 +68,27 @@ public final class RoomBudget {
         }
     }
 
+    /** Returns whether the peer's bytes count as progress. They do for a limited amount after each useful pack. */
+    public boolean hasProgressCredit() {
+        return progressCreditBytes > 0;
+    }
+
+    public void spendProgressCredit(int bytes) {
+        progressCreditBytes = Math.max(0, progressCreditBytes - bytes);
+    }
+
+    /** Records an imported pack, which is useful if at least half of its events were new. */
+    public void recordPack(int eventCount, int newCount) {
+        lastPackUseful = 2 * newCount >= eventCount;
+        if (lastPackUseful) {
+            progressCreditBytes = PROGRESS_CREDIT_BYTES;
+        }
+    }
+
+    public boolean wasLastPackUseful() {
+        return lastPackUseful;
+    }
+
     /** Counts events sent to the peer, and returns whether it has lately asked for the whole room more than twice. */
     public boolean recordServed(long now, int count, int roomLength) {
         if (now >= servingIntervalEnd) {
@@ -70,7 +96,7 @@ public final class RoomBudget {
             servedCount = 0;
         }
         servedCount += count;
-        return servedCount > 2L * roomLength + FREE_SERVED_EVENTS;
+        return servedCount > 2L * roomLength;
     }
 
     private void suspend(long endMillis, String cause) {

@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
-import java.util.Arrays;
 import java.util.Collection;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
@@ -21,12 +21,25 @@ final class GapRepair {
     private static final int FAST_PROGRESS_RATE = 200_000;
 
     // The bytes may be useless, so they hold off another source for a limited time.
-    private static final long NEAR_MAX_DEFERRAL_MILLIS = 10_000;
     private static final long MAX_DEFERRAL_MILLIS = 50_000;
+    private static final long TRIAL_INTERVAL_MILLIS = 10_000;
+
+    /** A trial of another source wastes what is in flight, which below this round trip is little. */
+    private static final int MAX_TRIAL_ROUND_TRIP_MILLIS = 20;
+
+    // A transfer holds off connections to other sources. A slow one may be a trickle, so it does that with pauses.
+    private static final long HOLD_OFF_MILLIS = 25_000;
+    private static final long HOLD_OFF_PAUSE_MILLIS = 15_000;
 
     private final RoomReplica replica;
     private final long[] slotNumbers = new long[SLOT_COUNT];
     private final int[] slotBytes = new int[SLOT_COUNT];
+
+    /** Only a trial of another source tells a source that trickles from a slow link. */
+    private final Backoff trials = new Backoff(TRIAL_INTERVAL_MILLIS, MAX_DEFERRAL_MILLIS);
+
+    private long transferStartMillis;
+    private long lastChunkMillis = Scheduler.DISTANT_PAST;
     private long lastBulkMillis = Scheduler.DISTANT_PAST;
 
     GapRepair(RoomReplica replica) {
@@ -40,13 +53,13 @@ final class GapRepair {
             int slot = (int) (number % SLOT_COUNT);
             slotBytes[slot] = (slotNumbers[slot] == number ? slotBytes[slot] : 0) + chunk.bytes().length;
             slotNumbers[slot] = number;
-            lastBulkMillis = now;
+            transferStartMillis = now - lastChunkMillis > HOLD_OFF_PAUSE_MILLIS ? now : transferStartMillis;
+            lastChunkMillis = now;
+            if ((now - transferStartMillis) % (HOLD_OFF_MILLIS + HOLD_OFF_PAUSE_MILLIS) < HOLD_OFF_MILLIS
+                    || getBulkRate(HOLD_OFF_PAUSE_MILLIS, now) >= FAST_PROGRESS_RATE / 2) {
+                lastBulkMillis = now;
+            }
         }
-    }
-
-    /** Discards the record of recent progress, whose bytes have turned out to be useless. */
-    void clearProgress() {
-        Arrays.fill(slotBytes, 0);
     }
 
     long getLastBulkMillis() {
@@ -81,6 +94,9 @@ final class GapRepair {
             }
         }
         if (best != null && makeWay(links, now)) {
+            if (isProgressing(best, now)) {
+                trials.recordFailure(now);
+            }
             best.graft(now);
         }
         return nextMillis;
@@ -97,11 +113,19 @@ final class GapRepair {
     }
 
     private boolean isDeferred(RoomLink link, long missingMillis, long now) {
-        long rate = getBulkRate(getStallMillis(link), now);
-        if (replica.hasQueuedPacks() || rate >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : FAST_PROGRESS_RATE)) {
-            return missingMillis < MAX_DEFERRAL_MILLIS;
+        if (missingMillis >= MAX_DEFERRAL_MILLIS) {
+            return false;
         }
-        return rate >= NEAR_PROGRESS_RATE && missingMillis < NEAR_MAX_DEFERRAL_MILLIS;
+        if (replica.hasQueuedPacks() || getBulkRate(getStallMillis(link), now) >= FAST_PROGRESS_RATE) {
+            return true;
+        }
+        return isProgressing(link, now)
+                && (link.getPeer().getRoundTripMillis() >= MAX_TRIAL_ROUND_TRIP_MILLIS || now < trials.getEndMillis());
+    }
+
+    private boolean isProgressing(RoomLink link, long now) {
+        return getBulkRate(getStallMillis(link), now)
+                >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
     }
 
     /** Ends a graft that has had its time to catch up, and returns false if one is still entitled to it. */
@@ -114,7 +138,8 @@ final class GapRepair {
             InboundStream stream = link.getInbound();
             if (link.isGrafted() && (stream == null || !stream.isCaughtUp())) {
                 if (now - link.lastGraftMillis < getStallMillis(link)
-                        || isDeferred(link, now - link.lastGraftMillis, now)) {
+                        || isDeferred(link, now - link.lastGraftMillis, now)
+                        || (now - link.lastGraftMillis < TRIAL_INTERVAL_MILLIS && isProgressing(link, now))) {
                     return false;
                 }
                 link.restartStream();

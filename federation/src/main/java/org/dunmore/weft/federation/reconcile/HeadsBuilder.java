@@ -42,6 +42,16 @@ final class HeadsBuilder {
         return heads.subList(0, Math.min(heads.size(), Head.MAX_COUNT));
     }
 
+    /** Returns the cost of building {@code heads}. */
+    static long estimateCost(Room room, List<Head> heads) {
+        return 10L * heads.size() + room.getChains().getBranchCount();
+    }
+
+    /** Returns whether a list of heads may leave out branches of {@code origin}. */
+    static boolean omitsBranches(Origin origin) {
+        return origin.getBranches().size() > MAX_CITED_BRANCHES_PER_ORIGIN;
+    }
+
     /** Returns the origins of those {@code heads} that this server does not hold. */
     static Set<ServerKey> findDoubtedOrigins(Room room, List<Head> heads) {
         Set<ServerKey> doubted = new HashSet<>();

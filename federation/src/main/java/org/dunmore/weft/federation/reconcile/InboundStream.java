@@ -23,6 +23,10 @@ final class InboundStream implements Connection.Lane {
     final RoomLink link;
     final Connection connection;
     final long openedMillis;
+
+    /** The length of the log when the subscription's heads were taken. */
+    final int openedLength;
+
     private final RoomReplica replica;
     private final StreamTable table;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
@@ -49,6 +53,7 @@ final class InboundStream implements Connection.Lane {
         this.table = table;
         this.resumedPrefix = resumedPrefix;
         openedMillis = replica.getNow();
+        openedLength = replica.getRoom().getLength();
         lastChunkMillis = openedMillis;
     }
 
@@ -60,7 +65,10 @@ final class InboundStream implements Connection.Lane {
         }
         lastChunkMillis = replica.getNow();
         backlogCount = chunk.backlogCount();
-        replica.recordChunk(chunk);
+        if (link.getBudget().hasProgressCredit()) {
+            link.getBudget().spendProgressCredit(chunk.bytes().length);
+            replica.recordChunk(chunk);
+        }
         if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;
             enqueueItem(new Item(chunk.bytes(), backlogCount, null));
@@ -102,6 +110,11 @@ final class InboundStream implements Connection.Lane {
     /** Returns whether the peer has said that more is coming. */
     boolean expectsMore() {
         return backlogCount > 0 || partialPack != null || !isCaughtUp();
+    }
+
+    /** Returns whether the queued packs are likely to hold new events. */
+    boolean isProgressing() {
+        return link.getBudget().wasLastPackUseful();
     }
 
     boolean isCaughtUp() {

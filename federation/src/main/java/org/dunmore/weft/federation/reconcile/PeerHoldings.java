@@ -18,11 +18,13 @@ import org.dunmore.weft.federation.wire.Head;
  */
 final class PeerHoldings {
     private static final int LOOKUP_COST = 100;
+    private static final int ROWS_PER_COST = 4;
 
     private final Room room;
     private final EventSet events;
     private final Map<ServerKey, Integer> sequencesOfUnknownOrigins = new HashMap<>();
     private int checkedOriginCount;
+    private int lastHeadPosition = -1;
     private boolean diverged;
     private long cost;
 
@@ -32,6 +34,9 @@ final class PeerHoldings {
         checkedOriginCount = room.getChains().getOrigins().size();
         heads.forEach(this::addHead);
         events.addCitedBranches();
+        if (room.getChains().getOrigins().stream().anyMatch(HeadsBuilder::omitsBranches)) {
+            cost += events.addAncestors(lastHeadPosition + 1) / ROWS_PER_COST;
+        }
         cost += 5L * heads.size() + room.getChains().getBranchCount();
     }
 
@@ -69,9 +74,11 @@ final class PeerHoldings {
         Branch latest = origin.getLatestBranch();
         if (latest.getHeadId().equals(head.id())) {
             events.addPrefix(latest.getIndex(), latest.getHeadSequence());
+            lastHeadPosition = Math.max(lastHeadPosition, latest.getHeadPosition());
         } else if (origin.getBranches().size() == 1 && head.sequence() > latest.getHeadSequence()) {
             if (!head.exact()) {
                 events.addPrefix(latest.getIndex(), head.sequence());
+                lastHeadPosition = Math.max(lastHeadPosition, latest.getHeadPosition());
             }
         } else {
             int position = room.findRecentPosition(head.id());
@@ -81,6 +88,7 @@ final class PeerHoldings {
             }
             if (position >= 0) {
                 events.add(room.getEvent(position));
+                lastHeadPosition = Math.max(lastHeadPosition, position);
             } else {
                 diverged |= !head.exact();
             }

@@ -280,7 +280,6 @@ public final class RoomLink {
 
     void recordFault(String cause) {
         budget.recordFault(replica.getNow(), cause);
-        replica.clearProgress();
         suspend();
     }
 
@@ -309,8 +308,16 @@ public final class RoomLink {
             lastActiveMillis = replica.getNow();
             fruitlessCount = 0;
         }
-        duplicateScore = Math.max(0, duplicateScore + eventCount - 3 * newCount);
-        if (duplicateScore >= MAX_DUPLICATE_SCORE && inbound != null) {
+        budget.recordPack(eventCount, newCount);
+        if (inbound == null) {
+            return;
+        }
+        // Duplicates from before the subscription would come again after a restart, since the heads did not show them.
+        int openedLength = inbound.openedLength;
+        boolean overtaken =
+                packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= openedLength);
+        duplicateScore = Math.max(0, duplicateScore + (overtaken ? eventCount : 0) - 3 * newCount);
+        if (duplicateScore >= MAX_DUPLICATE_SCORE) {
             LOGGER.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
             restartStream();
         }
@@ -364,7 +371,7 @@ public final class RoomLink {
                 boolean permitted = replica.getRights().isJoined(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
                 source.send(new Heads(roomId, heads));
-                return 10L * heads.size() + room.getChains().getBranchCount();
+                return HeadsBuilder.estimateCost(room, heads);
             }
             case Heads heads -> {
                 return acceptHeads(heads.heads());
@@ -468,13 +475,9 @@ public final class RoomLink {
         if (prefix != null) {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
-        current.send(new Subscribe(
-                roomId,
-                inbound.id,
-                joinCallback == null,
-                joiningUser,
-                HeadsBuilder.buildHeads(replica.getRoom(), doubtedOrigins),
-                resumePoint));
+        List<Head> heads = HeadsBuilder.buildHeads(replica.getRoom(), doubtedOrigins);
+        current.send(new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint));
+        current.chargeOverhead(HeadsBuilder.estimateCost(replica.getRoom(), heads), "subscriptions");
     }
 
     private void cancelInbound() {

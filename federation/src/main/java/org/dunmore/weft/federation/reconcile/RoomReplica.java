@@ -284,10 +284,6 @@ public final class RoomReplica {
         repair.recordChunk(chunk, getNow());
     }
 
-    void clearProgress() {
-        repair.clearProgress();
-    }
-
     /** Returns whether a stream has not yet caught up. */
     boolean isReceiving() {
         return inboundStreams.stream().anyMatch(stream -> !stream.isCaughtUp());
@@ -295,7 +291,7 @@ public final class RoomReplica {
 
     boolean hasQueuedPacks() {
         for (InboundStream stream : inboundStreams) {
-            if (stream.hasWork() && !stream.connection.isThrottled()) {
+            if (stream.hasWork() && stream.isProgressing() && !stream.connection.isThrottled()) {
                 return true;
             }
         }
