@@ -1,7 +1,9 @@
 package org.dunmore.weft.lab.hostile;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -13,6 +15,8 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -24,18 +28,18 @@ import org.jspecify.annotations.Nullable;
 final class BackdateAfterBan implements Attack {
     static final String MARKER = "backdated";
     private static final int TICKS_PER_EVENT = 5;
-    private static final int MAX_PENDING_COUNT = 256;
+    private static final int MAX_EVENT_COUNT = 4096;
+
+    private record Progress(int streamId, int sentCount) {}
 
     private final AttackContext context;
-
-    /** The events that have not come back from an honest server. */
-    private final List<Event> pendingEvents = new ArrayList<>();
+    private final List<Event> events = new ArrayList<>();
+    private final Map<PeerConnection, Progress> progresses = new HashMap<>();
 
     private @Nullable Event branchEnd;
     private List<EventId> nextParents = List.of();
     private String userId = "";
     private int changePosition;
-    private byte @Nullable [] pack;
     private int tickCount;
 
     BackdateAfterBan(AttackContext context) {
@@ -44,33 +48,34 @@ final class BackdateAfterBan implements Attack {
 
     @Override
     public void startTick() {
-        pack = null;
         if (++tickCount % TICKS_PER_EVENT != 0) {
             return;
         }
         if (branchEnd == null) {
             findPunishedUser();
-            return;
-        }
-        pendingEvents.removeIf(event -> context.room.findPosition(event.id()) >= 0);
-        if (pendingEvents.size() < MAX_PENDING_COUNT) {
+        } else if (events.size() < MAX_EVENT_COUNT) {
             branchEnd = context.createSuccessor(branchEnd, nextParents, createNextBody(branchEnd.sequence()));
             nextParents = List.of();
-            pendingEvents.add(branchEnd);
+            events.add(branchEnd);
         }
-        pack = context.encodeChain(pendingEvents);
     }
 
     @Override
     public void attackPeer(PeerConnection peer) {
-        if (pack != null && peer.isSubscribed(context.room)) {
-            peer.sendPack(context.room, pack, 0);
+        int streamId = peer.getStreamId(context.room);
+        Progress progress = progresses.get(peer);
+        int sentCount = progress != null && progress.streamId == streamId ? progress.sentCount : 0;
+        if (sentCount < events.size() && peer.isStreamOpen(streamId) && !peer.isChunking()) {
+            peer.sendPack(context.room, context.encodeChain(events.subList(sentCount, events.size())), 0);
+            progresses.put(peer, new Progress(streamId, events.size()));
         }
     }
 
+    /** The node's merge events would fork the branch each time, so its streams end when the branch starts. */
     @Override
     public boolean permitsOutbound(PeerConnection peer, Message message) {
-        return !(message instanceof Receipt);
+        return !(message instanceof Receipt
+                || (branchEnd != null && (message instanceof PackChunk || message instanceof Announce)));
     }
 
     private void findPunishedUser() {

@@ -73,7 +73,6 @@ final class Forge implements Attack {
                 EventBody body = foreign.body();
                 Event altered = copyEvent(
                         foreign,
-                        foreign.roomReference(),
                         foreign.parents(),
                         new EventBody(body.sender(), body.type(), body.stateKey(), foreignBody.content()));
                 yield AttackContext.encodePack(
@@ -99,7 +98,7 @@ final class Forge implements Attack {
             case TOO_MANY_PARENTS -> {
                 Event own = context.createSuccessor(context.baseEvent, List.of(), ownBody);
                 EventId[] parents = context.drawEventIds(PARENT_COUNT).toArray(EventId[]::new);
-                yield context.encodeChain(List.of(copyEvent(own, own.roomReference(), parents, ownBody)));
+                yield context.encodeChain(List.of(copyEvent(own, parents, ownBody)));
             }
             case COMPRESSION_BOMB -> createBomb(BOMB_BYTES);
             case UNDERSTATED_COMPRESSION_BOMB -> createBomb(PackCodec.MAX_BYTES);
@@ -119,10 +118,10 @@ final class Forge implements Attack {
     }
 
     /** Replaces fields without the checks of {@link EventCodec}. A pack does not carry the ID, which stays. */
-    private static Event copyEvent(Event event, EventId roomReference, EventId[] parents, EventBody body) {
+    private static Event copyEvent(Event event, EventId[] parents, EventBody body) {
         return new Event(
                 event.id(),
-                roomReference,
+                event.roomReference(),
                 event.origin(),
                 event.sequence(),
                 event.previous(),

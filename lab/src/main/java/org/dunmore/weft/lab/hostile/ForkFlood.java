@@ -82,10 +82,10 @@ final class ForkFlood implements Attack {
         } else if (!state.getsNewForks || storedForks.cardinality() == FORK_COUNT) {
             events = takeExtensions();
         } else {
-            events = switch (packNumber % 3) {
+            events = switch (packNumber % 8) {
                 case 1 -> takeNewForks(RoomBudget.MAX_OWN_FORKS_PER_PACK);
-                case 2 -> appendMerges(takeNewForks(MERGED_FORK_COUNT));
-                default -> takeNewForks(Pack.MAX_FORK_TIPS);
+                case 0 -> takeNewForks(Pack.MAX_FORK_TIPS);
+                default -> appendMerges(takeNewForks(MERGED_FORK_COUNT));
             };
         }
         if (!events.isEmpty()) {

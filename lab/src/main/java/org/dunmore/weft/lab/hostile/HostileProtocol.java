@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -42,7 +43,7 @@ public final class HostileProtocol implements Protocol {
 
     private record ActiveAttack(Attack attack, Room room) {}
 
-    private final Behavior behavior;
+    private final Function<AttackContext, Attack> attackFactory;
     private final Node node;
     private final ServerIdentity signer;
     private final TimeSource time;
@@ -68,7 +69,17 @@ public final class HostileProtocol implements Protocol {
             TimeSource time,
             RandomGenerator random,
             Supplier<@Nullable RoomId> attackedRoomId) {
-        this.behavior = behavior;
+        this(behavior::createAttack, node, signer, time, random, attackedRoomId);
+    }
+
+    HostileProtocol(
+            Function<AttackContext, Attack> attackFactory,
+            Node node,
+            ServerIdentity signer,
+            TimeSource time,
+            RandomGenerator random,
+            Supplier<@Nullable RoomId> attackedRoomId) {
+        this.attackFactory = attackFactory;
         this.node = node;
         this.signer = signer;
         this.time = time;
@@ -196,7 +207,7 @@ public final class HostileProtocol implements Protocol {
         }
         if (active == null) {
             active = new ActiveAttack(
-                    behavior.createAttack(new AttackContext(node.getRooms(), room, signer, time, random)), room);
+                    attackFactory.apply(new AttackContext(node.getRooms(), room, signer, time, random)), room);
         }
         if (tickCount++ % TICKS_PER_CONNECT == 0) {
             connectToMembers(room);

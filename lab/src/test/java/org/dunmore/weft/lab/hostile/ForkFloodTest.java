@@ -1,0 +1,65 @@
+package org.dunmore.weft.lab.hostile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ForkFloodTest {
+    private static final int SERVER_COUNT = 6;
+    private static final long ATTACK_MILLIS = 60_000;
+
+    /** Each import is merged before anything else runs, so only concurrent honest events are tips. */
+    private static final int MAX_TIP_COUNT = SERVER_COUNT + 2;
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORK_FLOOD", "STATE_FORK_FLOOD"})
+    void aLoneAttackerGetsAFewDozenForksIntoEachServer(Behavior behavior) {
+        AttackFixture fixture = new AttackFixture(1, SERVER_COUNT, List.of(new Attacker(1, behavior)));
+        int[] sentCount = {0};
+        fixture.simulation.addFrameListener((source, _, frame) -> {
+            if (!source.isHonest() && MessageCodec.decode(frame) instanceof PackChunk chunk && chunk.offset() == 0) {
+                sentCount[0] += PackCodec.readEventCount(chunk.bytes());
+            }
+        });
+        runAttack(fixture);
+
+        int forksPerServer = RoomBudget.FREE_OWN_FORKS + RoomBudget.MAX_OWN_FORKS_PER_PACK;
+        assertThat(sentCount[0]).isGreaterThan(ForkFlood.FORK_COUNT);
+        assertThat(fixture.getHonestRooms())
+                .allSatisfy(room -> assertThat(room.getChains().getBranchCount())
+                        .isBetween(forksPerServer, SERVER_COUNT * (1 + forksPerServer)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORK_FLOOD", "STATE_FORK_FLOOD"})
+    void aColludingRelayDeliversItsForksButNoLastingTips(Behavior behavior) {
+        AttackFixture fixture = new AttackFixture(
+                1,
+                SERVER_COUNT,
+                List.of(new Attacker(1, behavior::createAttack, 2), new Attacker(2, Behavior.WITHHOLD)));
+        runAttack(fixture);
+
+        assertThat(fixture.getHonestRooms())
+                .allSatisfy(
+                        room -> assertThat(room.getChains().getBranchCount()).isGreaterThan(ForkFlood.FORK_COUNT));
+    }
+
+    private static void runAttack(AttackFixture fixture) {
+        fixture.startAttacks();
+        assertThat(fixture.measureDelivery(ATTACK_MILLIS / 2)).isLessThan(10_000);
+        assertThat(fixture.measureHeal(200)).isLessThan(15_000);
+        fixture.stopAttacksAndConverge();
+        assertThat(fixture.getMaxTipCount()).isLessThanOrEqualTo(MAX_TIP_COUNT);
+        assertThat(fixture.getThrottledHonestPeers()).isEmpty();
+        // The count is in microseconds: resolution takes under a twentieth of the time.
+        assertThat(fixture.getHonestRooms())
+                .allSatisfy(room -> assertThat(room.getWorkCount()).isLessThan(ATTACK_MILLIS * 1000 / 20));
+    }
+}
