@@ -16,37 +16,61 @@ public final class EventSet {
     }
 
     /**
-     * Returns the events at {@code positions} and all their ancestors. The scan goes back until it has settled every branch,
-     * which takes as many rows as are concurrent with the events, so cache the result.
+     * Returns the events at {@code positions} and all their ancestors. The walk ends when it has settled every branch,
+     * which after a heal can take a whole side of the split. So the pasts of state events are cached, and a walk stops
+     * at each of those that it meets.
      */
     public static EventSet computeCausalPast(Room room, int... positions) {
-        int position = IntStream.of(positions).max().orElse(-1);
+        int lastPosition = IntStream.of(positions).max().orElse(-1);
         EventSet past = new EventSet(room);
+        EventSet cachedPasts = new EventSet(room);
         List<Branch> branches = room.getChains().getBranchesByHeadPosition();
         BitSet citedDistances = new BitSet();
         BitSet reachedBranches = new BitSet();
-        IntStream.of(positions).forEach(start -> citedDistances.set(position - start));
-        int maxStartDistance = citedDistances.length() - 1;
-        for (int distance = 0; distance <= position; distance++) {
-            StoredEvent event = room.getEvent(position - distance);
-            if (citedDistances.get(distance) || past.contains(event)) {
-                past.add(event);
-                reachedBranches.set(event.getBranchIndex());
-                for (int parentPosition : event.getParentPositions()) {
-                    citedDistances.set(position - parentPosition);
-                }
+        IntStream.of(positions).forEach(start -> citedDistances.set(lastPosition - start));
+        int visitCount = 0;
+        for (int distance = citedDistances.nextSetBit(0);
+                distance >= 0;
+                distance = citedDistances.nextSetBit(distance + 1)) {
+            StoredEvent event = room.getEvent(lastPosition - distance);
+            reachedBranches.set(event.getBranchIndex());
+            if (cachedPasts.contains(event)) {
+                continue;
             }
-            if (distance >= maxStartDistance + 16 && Integer.bitCount(distance) <= 2) {
-                past.addCitedBranches(branches);
-                if (branches.stream()
-                        .allMatch(branch -> reachedBranches.get(branch.index)
-                                || past.containsHead(branch)
-                                || branch.firstPosition >= event.getPosition())) {
-                    break;
-                }
+            int[] cached = event.isState() ? room.getPastCache().get(room.getNumber(), event.getPosition()) : null;
+            if (cached != null) {
+                cachedPasts.addPrefixes(cached);
+                past.addPrefixes(cached);
+                continue;
+            }
+            past.add(event);
+            for (int parentPosition : event.getParentPositions()) {
+                citedDistances.set(lastPosition - parentPosition);
+            }
+            if (++visitCount >= 16
+                    && Integer.bitCount(visitCount) <= 2
+                    && past.settleBranches(branches, reachedBranches, event.getPosition())) {
+                break;
             }
         }
+        if (positions.length == 1 && room.getEvent(lastPosition).isState()) {
+            room.getPastCache().put(room.getNumber(), lastPosition, past.maxSequences.clone());
+        }
         return past;
+    }
+
+    /** Returns whether no row below {@code position} can add to this causal past. */
+    private boolean settleBranches(List<Branch> branchesByHeadPosition, BitSet reachedBranches, int position) {
+        addCitedBranches(branchesByHeadPosition);
+        return branchesByHeadPosition.stream()
+                .allMatch(branch ->
+                        reachedBranches.get(branch.index) || containsHead(branch) || branch.firstPosition >= position);
+    }
+
+    private void addPrefixes(int[] sequencesByBranch) {
+        for (int index = 0; index < sequencesByBranch.length; index++) {
+            addPrefix(index, sequencesByBranch[index]);
+        }
     }
 
     /** Returns whether signatures on this set's own events cover those of them that {@code held} lacks. */

@@ -69,7 +69,7 @@ public final class Room {
 
     /** Returns the position of the event {@code eventId}, or -1. */
     public int findPosition(EventId eventId) {
-        int position = idIndex.findRecentPosition(eventId);
+        int position = findRecentPosition(eventId);
         return position >= 0 ? position : idIndex.findStoredPosition(eventId);
     }
 
@@ -80,9 +80,22 @@ public final class Room {
                 : findPosition(eventId);
     }
 
-    /** Like {@link #findPosition(EventId)}, but finds only events among the last 8,192 to 16,384, without I/O. */
+    /**
+     * Like {@link #findPosition(EventId)}, but without a scan of the index: it finds the last 8,192 events and recent
+     * signed ones. Live events cite signed events, which in a heal soon lie far behind the end of the log.
+     */
     public int findRecentPosition(EventId eventId) {
-        return idIndex.findRecentPosition(eventId);
+        int position = idIndex.findRecentPosition(eventId);
+        Integer signedPosition = position >= 0 ? null : registry.signedPositionCache.get(number, getCacheKey(eventId));
+        return signedPosition != null && getEvent(signedPosition).getId().equals(eventId) ? signedPosition : position;
+    }
+
+    private static int getCacheKey(EventId eventId) {
+        return (int) (eventId.word0() >>> 33);
+    }
+
+    SizedCache<int[]> getPastCache() {
+        return registry.pastCache;
     }
 
     public Chains getChains() {
@@ -184,6 +197,9 @@ public final class Room {
         log.append(row, branch, cutPoint);
         chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
         idIndex.add(event.id(), position);
+        if (row.signature() != null) {
+            registry.signedPositionCache.put(number, getCacheKey(event.id()), position);
+        }
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();
         }

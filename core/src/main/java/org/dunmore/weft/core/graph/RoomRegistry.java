@@ -31,9 +31,18 @@ import org.jspecify.annotations.Nullable;
 /** All rooms of one server, and the authoring of that server's own events. */
 public final class RoomRegistry {
     private static final int SEGMENT_CACHE_BYTES = 6 << 20;
+    private static final int PAST_CACHE_BYTES = 1 << 20;
+    private static final int SIGNED_POSITION_CACHE_COUNT = 16_384;
     private static final long MAX_TIMESTAMP_ADVANCE_MILLIS = 300_000;
 
     final EventCodec codec = new EventCodec();
+
+    /** The causal pasts of state events, as the highest sequence of each branch. */
+    final SizedCache<int[]> pastCache =
+            new SizedCache<>(PAST_CACHE_BYTES, sequences -> 64 + Integer.BYTES * sequences.length);
+
+    /** The positions of the latest signed events, by room number and 31 bits of the ID. */
+    final SizedCache<Integer> signedPositionCache = new SizedCache<>(SIGNED_POSITION_CACHE_COUNT, _ -> 1);
 
     private final KeyValueStore store;
     private final ServerIdentity identity;

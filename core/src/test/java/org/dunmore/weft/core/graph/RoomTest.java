@@ -77,7 +77,9 @@ class RoomTest {
         for (int step = 0; step < 1500; step++) {
             int index = random.nextInt(step < 700 ? 4 : 3);
             int action = random.nextInt(100);
-            if (action < 85) {
+            if (action < 10) {
+                servers.get(index).join(roomId);
+            } else if (action < 85) {
                 servers.get(index).send(roomId, "m" + step);
             } else if (action < 98) {
                 servers.get(index).pullFrom(servers.get(random.nextInt(4)), roomId, 1 + random.nextInt(200));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends a peer the part of a room's log that it lacks, and then each new event. Live and bulk share this code. */
 final class OutboundStream implements Connection.Lane {
     private static final int MAX_TARGET_COUNT = 4096;
-    private static final int MIN_TARGET_COUNT = 256;
+    static final int MIN_TARGET_COUNT = 256;
 
     /** A pack should take about a second of a slow link, at the usual size of an event. */
     private static final int TYPICAL_EVENT_BYTES = 50;
@@ -191,7 +191,8 @@ final class OutboundStream implements Connection.Lane {
             pendingPack = cached.bytes();
             cost = eventCount / 16;
         } else {
-            eventCount = buildPack(held, limit, count);
+            eventCount =
+                    buildPack(held, resumePoint == null ? replica.findNextRelayedPack(cursor, limit) : limit, count);
             cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
         }
         if (pendingPack != null) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.Branch;
@@ -30,6 +31,7 @@ public final class RoomReplica {
     static final long BUSY_INTERVAL_MILLIS = 250;
 
     private static final long IDLE_INTERVAL_MILLIS = 30_000;
+    private static final int MAX_RELAYED_PACK_STARTS = 256;
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
 
@@ -48,6 +50,7 @@ public final class RoomReplica {
     private final Set<RoomLink> sendingLinks = new LinkedHashSet<>();
     private final Set<InboundStream> inboundStreams = new LinkedHashSet<>();
     private final Set<PushBuffer> waitingPushBuffers = new LinkedHashSet<>();
+    private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
     private final CompletableFuture<Void> recovery = new CompletableFuture<>();
     private List<Peer> members = List.of();
 
@@ -257,7 +260,22 @@ public final class RoomReplica {
         return replicator.getPackCache().get(room.getNumber(), startPosition);
     }
 
+    /**
+     * Returns where the next large pack from a peer starts, after {@code position} and at most {@code limit}. A pack
+     * that is built must end there, so that the large one goes on as it came.
+     */
+    int findNextRelayedPack(int position, int limit) {
+        Integer start = relayedPackStarts.higher(position);
+        return start == null || findPack(start) == null ? limit : Math.min(start, limit);
+    }
+
     void cachePack(int startPosition, EncodedPack pack) {
+        if (!pack.divisible() && pack.endPosition() - startPosition >= OutboundStream.MIN_TARGET_COUNT) {
+            relayedPackStarts.add(startPosition);
+            if (relayedPackStarts.size() > MAX_RELAYED_PACK_STARTS) {
+                relayedPackStarts.pollFirst();
+            }
+        }
         replicator.getPackCache().put(room.getNumber(), startPosition, pack);
     }
 
