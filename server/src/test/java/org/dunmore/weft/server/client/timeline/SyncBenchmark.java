@@ -36,6 +36,10 @@ public final class SyncBenchmark {
     private static final int GAP_LENGTH = 200_000;
     private static final int LIVE_MESSAGE_COUNT = 2000;
     private static final long SEND_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** All clients send their first long poll at once, which is not the steady state. */
+    private static final long POLL_START_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final String LAZY_FILTER = TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}");
     private static final String MESSAGE_MARKER = "\"type\":\"m.room.message\"";
 
@@ -68,7 +72,7 @@ public final class SyncBenchmark {
         List<Client> clients = connectClients(clientCount, _ -> bench.roomId, encoding);
         RoomId liveRoom = bench.callOnLoop(() -> bench.reader.createRoom());
         bench.appendEvents(bench.getTipIds(), GAP_LENGTH, 0, BenchmarkServer.ORIGIN_COUNT, (index, _) -> index, 0);
-        runClients(clients, GAP_LENGTH - BenchmarkServer.ORIGIN_COUNT, List.of(liveRoom));
+        runClients(clients, GAP_LENGTH - BenchmarkServer.ORIGIN_COUNT, List.of(liveRoom), 0);
     }
 
     private void measureLive(int clientCount, int roomSize) {
@@ -78,7 +82,8 @@ public final class SyncBenchmark {
         runClients(
                 connectClients(clientCount, index -> roomIds.get(index / roomSize), "gzip"),
                 LIVE_MESSAGE_COUNT / roomIds.size(),
-                roomIds);
+                roomIds,
+                POLL_START_NANOS);
         System.out.println("delivery " + OrderBenchmark.formatNanos(deliveryNanos));
     }
 
@@ -92,9 +97,9 @@ public final class SyncBenchmark {
     }
 
     /** Sends to {@code liveRooms} in turn until every client has received {@code messageCount} messages. */
-    private void runClients(List<Client> clients, int messageCount, List<RoomId> liveRooms) {
+    private void runClients(List<Client> clients, int messageCount, List<RoomId> liveRooms, long delayNanos) {
         long startCpuNanos = bench.getLoopCpuNanos();
-        long startNanos = System.nanoTime();
+        long startNanos = System.nanoTime() + delayNanos;
         CompletableFuture<Void> done = CompletableFuture.allOf(clients.stream()
                 .map(client -> CompletableFuture.runAsync(() -> client.readMessages(messageCount), executor))
                 .toArray(CompletableFuture[]::new));
