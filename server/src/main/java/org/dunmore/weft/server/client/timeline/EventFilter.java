@@ -28,9 +28,14 @@ record EventFilter(
     /** Each pattern is tried on each event. */
     private static final int MAX_LIST_LENGTH = 256;
 
-    static final EventFilter ALL = fromJson(Json.MAPPER.createObjectNode());
+    /** Shared, because every waiting sync request holds six filters. */
+    static final EventFilter ALL =
+            new EventFilter(DEFAULT_LIMIT, null, List.of(), null, List.of(), null, List.of(), null, false);
 
     static EventFilter fromJson(JsonNode filter) {
+        if (filter.isEmpty()) {
+            return ALL;
+        }
         JsonNode containsUrl = filter.path("contains_url");
         return new EventFilter(
                 Math.clamp(filter.path("limit").longValue(DEFAULT_LIMIT), 0, MAX_LIMIT),

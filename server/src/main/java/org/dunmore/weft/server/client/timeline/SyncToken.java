@@ -1,6 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -24,20 +24,25 @@ record SyncToken(
         Map<RoomId, Integer> invites) {
     static final SyncToken EMPTY = new SyncToken(0, 0, 0, Map.of(), Map.of());
 
+    SyncToken {
+        // A waiting request holds its token, and these copies are a fraction of the size of a hash map.
+        cursors = Map.copyOf(cursors);
+        invites = Map.copyOf(invites);
+    }
+
     static SyncToken read(ByteReader reader) {
-        SyncToken token = new SyncToken(
-                reader.readVarlong(),
-                reader.readVarlong(),
-                reader.readVarlong(),
-                new LinkedHashMap<>(),
-                new LinkedHashMap<>());
+        long latestJoinTimestamp = reader.readVarlong();
+        long replayTimestamp = reader.readVarlong();
+        long streamPosition = reader.readVarlong();
+        Map<Integer, RoomCursor> cursors = new HashMap<>();
         for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
-            token.cursors.put(reader.readVarint(), RoomCursor.read(reader));
+            cursors.put(reader.readVarint(), RoomCursor.read(reader));
         }
+        Map<RoomId, Integer> invites = new HashMap<>();
         for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
-            token.invites.put(RoomId.read(reader), reader.readInt());
+            invites.put(RoomId.read(reader), reader.readInt());
         }
-        return token;
+        return new SyncToken(latestJoinTimestamp, replayTimestamp, streamPosition, cursors, invites);
     }
 
     void write(ByteWriter writer) {
