@@ -126,6 +126,11 @@ public final class Peer {
         return getDistanceClass() > 0;
     }
 
+    /** Returns whether the measured round trip is that of a local network, whatever the sites. Little is then in flight. */
+    public boolean hasShortRoundTrip() {
+        return roundTripMillis >= 0 && roundTripMillis < NEAR_ROUND_TRIP_MILLIS;
+    }
+
     public PeerStatus getStatus(long now) {
         boolean throttled = protocolFaults.getEndMillis() > now || overheadBudget.getAvailableMillis(now) > now;
         return new PeerStatus(

@@ -24,9 +24,6 @@ final class GapRepair {
     private static final long MAX_DEFERRAL_MILLIS = 50_000;
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
 
-    /** A trial of another source wastes what is in flight, which below this round trip is little. */
-    private static final int MAX_TRIAL_ROUND_TRIP_MILLIS = 20;
-
     // A transfer holds off connections to other sources. A slow one may be a trickle, so it does that with pauses.
     private static final long HOLD_OFF_MILLIS = 25_000;
     private static final long HOLD_OFF_PAUSE_MILLIS = 15_000;
@@ -119,8 +116,7 @@ final class GapRepair {
         if (replica.hasQueuedPacks() || getBulkRate(getStallMillis(link), now) >= FAST_PROGRESS_RATE) {
             return true;
         }
-        return isProgressing(link, now)
-                && (link.getPeer().getRoundTripMillis() >= MAX_TRIAL_ROUND_TRIP_MILLIS || now < trials.getEndMillis());
+        return isProgressing(link, now) && (!link.getPeer().hasShortRoundTrip() || now < trials.getEndMillis());
     }
 
     private boolean isProgressing(RoomLink link, long now) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.cluster.SkewedClock;
 import org.dunmore.weft.server.Server;
@@ -14,10 +15,12 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** A server process that attacks from when the file {@code start-attacks} exists until {@code stop-attacks} does. */
+/** A server process that attacks from when the file {@code start-attacks} exists, and goes offline when {@code stop-attacks} does. */
 @Command(name = "hostile", description = "Runs a server that misbehaves toward the other servers of a lab cluster.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the options.
-public final class HostileMain implements Runnable {
+public final class HostileMain implements Callable<Void> {
+    private static final long STOP_POLL_MILLIS = 5;
+
     @Option(names = "--config", required = true, paramLabel = "FILE")
     private Path configFile;
 
@@ -29,23 +32,34 @@ public final class HostileMain implements Runnable {
     }
 
     @Override
-    public void run() {
-        Server.start(
-                        ServerConfig.load(configFile),
-                        new SkewedClock(),
-                        (node, setup) -> new HostileProtocol(
-                                behavior,
-                                node,
-                                setup.identity(),
-                                setup.time(),
-                                new SplittableRandom(),
-                                this::readAttackedRoomId))
-                .runUntilShutdown();
+    public Void call() throws InterruptedException {
+        Server server = Server.start(
+                ServerConfig.load(configFile),
+                new SkewedClock(),
+                (node, setup) -> new HostileProtocol(
+                        behavior,
+                        node,
+                        setup.identity(),
+                        setup.time(),
+                        new SplittableRandom(),
+                        this::readAttackedRoomId));
+        while (!isStopRequested()) {
+            Thread.sleep(STOP_POLL_MILLIS);
+        }
+        // As an honest server it would deliver what it has withheld at any later time, such as during the run's audit.
+        server.close();
+        // The cluster would report an exit as a crash.
+        Thread.currentThread().join();
+        return null;
+    }
+
+    private boolean isStopRequested() {
+        return Files.exists(configFile.resolveSibling("stop-attacks"));
     }
 
     private @Nullable RoomId readAttackedRoomId() {
         Path startFile = configFile.resolveSibling("start-attacks");
-        if (!Files.exists(startFile) || Files.exists(configFile.resolveSibling("stop-attacks"))) {
+        if (!Files.exists(startFile) || isStopRequested()) {
             return null;
         }
         try {
