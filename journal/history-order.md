@@ -44,7 +44,8 @@ point, with their rows read.
 
 Loading the summaries of 4,600,000 events took 8.5 ms. A second run with 400,000 events gave 0.93, 0.83, 1.50 and 0.80 µs.
 
-HOSTILE_RESULT
+That run also added 5,000 events with random timestamps and 60 old parents each. Indexing them cost 411 µs an event, once, in slices of at most
+3.3 ms, and pages afterwards took 0.25 ms (p99 0.94 ms) as before.
 
 A wrong guess: the hostile case was expected to stress this index. With 20,000 such events on top of 4,600,000, the benchmark was
-stopped after nine minutes, still *importing* them: each old parent costs a look-up by ID in the store.
+stopped after about ten minutes, still *importing* them: each old parent costs a look-up by ID in the store.

@@ -60,4 +60,17 @@ A further client costs about 30 ms. The clients share the server's JVM, so its c
 collections of up to 226 ms in the JVM that also holds the clients. With all 5,000 in one room at 100 messages a second the loop is nearly saturated, responses
 carry more events, and delivery p50 is 0.5 to 0.6 s.
 
-LIVE_RESULT
+Real server processes settle it: 2 servers, 10,000 users in 200 rooms of 50, 200 messages a second for 30 s, `--sync-clients all`. That is 5,000 clients and 5,000
+responses a second on each server. There was no violation, but **the latency limits are missed**. One run each, except the first row:
+
+| Version | Confirm p50, p99, ms | Delivery p50, p99, ms | Peak RSS, MiB | Full collections | Host CPU |
+|---|---|---|---|---|---|
+| First | 10.5, 254 and 10.2, 283 | 39, 334 and 38, 418 | 233 | every 2.9 s | 59% and 47% |
+| Shared empty filters, compact tokens | 12.7, 233 | 48, 339 | 227 | every 3.4 s | 83% |
+| The same with `-Xms96m -Xmn48m -XX:SurvivorRatio=2` | 12.6, 216 | 48, 323 | 248 | every 8 s | 85% |
+
+A request waits about a second, which is several young collections, so it is promoted with its HTTP headers. The old generation grows by about 7 MB a second, and each
+full collection of about 60 MB stops the server for 160 to 300 ms. Young collections take 10 to 30 ms. Not tried: a collector that works concurrently, and
+keeping only the access token and the sync token's text while a request waits.
+
+In `heal-pair` with real servers (one run, host CPU 70%), the servers converged in 4.5 s and the clients had read the gap at 9.6 s.

@@ -33,6 +33,7 @@ lie within a few hundred rows of the ban, so a resumable scan of at most 8,192 r
 
 - 27 of 1,500 seeds left a client with text that the history no longer had. A redaction that took effect, lost it before the client synced, and regained it was
   never sent, because only rendering the redaction marked it as suppressed. Rendering its target now does too. The same change made each seal's search independent of other seals.
+  All 1,500 seeds then passed.
 - 12 of 40 seeds left a client that had been removed and had joined again with a state key that resolution had since dropped. A window does not list removed keys,
   because the server does not know what such a client holds. The specification in `docs/history.md` now says that a window's state replaces the client's, and the test
   client does that. A real client that merges instead keeps the stale key.
