@@ -1,14 +1,17 @@
 package org.dunmore.weft.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,8 +33,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED_REQUESTS = 64;
     /** A response up to this size fits in a socket buffer, so it is sent even above the limit on buffered bytes. */
     private static final int SMALL_RESPONSE_BYTES = 16 << 10;
-    /** Charged for a request that waits behind another, in addition to its body: the largest head. */
-    private static final int PIPELINED_HEAD_BYTES = 40 << 10;
+    /** A connection may always buffer this much input, so that large requests cannot block ordinary ones. */
+    private static final int GUARANTEED_REQUEST_BYTES = 2 << 10;
+    /** Netty's decoder never shrinks its line buffer, so a connection is closed after a longer head. */
+    private static final int MAX_KEEP_ALIVE_HEAD_BYTES = 4 << 10;
 
     private static final long BUSY_RETRY_MILLIS = 1000;
 
@@ -43,10 +48,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Exchange incoming;
     private long lastProgressNanos = System.nanoTime();
     private boolean awaitingHandler;
+    /** This connection's part of the server's buffered request bytes. */
+    private int bufferedBytes;
+    /** An upper bound of the input that the decoder holds, such as an incomplete head. */
+    private int undecodedBytes;
+
+    private int latestReadBytes;
 
     HttpConnection(HttpServer server, SocketChannel channel) {
         this.server = server;
         this.channel = channel;
+    }
+
+    /** Returns the handler that must precede the HTTP decoder in the pipeline. */
+    ChannelInboundHandlerAdapter createInputCounter() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object input) {
+                latestReadBytes = ((ByteBuf) input).readableBytes();
+                int previousBytes = undecodedBytes;
+                undecodedBytes += latestReadBytes;
+                context.fireChannelRead(input);
+                if (channel.isActive() && !reserveBytes(undecodedBytes - previousBytes)) {
+                    close();
+                }
+            }
+        };
     }
 
     @Override
@@ -54,8 +81,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (!channel.isActive()) {
             return;
         }
+        int byteCount = getDecodedSize(message);
+        undecodedBytes = Math.clamp((long) undecodedBytes - byteCount, 0, latestReadBytes);
         if (message instanceof HttpRequest head) {
-            startRequest(head);
+            startRequest(head, byteCount);
         }
         Exchange exchange = incoming;
         if (exchange == null) {
@@ -76,10 +105,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         server.connections.remove(this);
-        if (incoming != null) {
-            releaseBytes(incoming);
-        }
-        exchanges.forEach(this::releaseBytes);
+        reserveBytes(-bufferedBytes);
         Request request = exchanges.isEmpty() ? null : exchanges.getFirst().request;
         exchanges.clear();
         if (request != null) {
@@ -106,16 +132,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         var _ = channel.close();
     }
 
-    private void startRequest(HttpRequest head) {
-        Exchange exchange = new Exchange(head);
+    private void startRequest(HttpRequest head, int headBytes) {
+        Exchange exchange = new Exchange(head, headBytes);
         incoming = exchange;
-        if (exchanges.size() >= MAX_PIPELINED_REQUESTS) {
+        if (exchanges.size() >= MAX_PIPELINED_REQUESTS || !reserveBytes(headBytes)) {
             close();
-        } else if (!exchanges.isEmpty()) {
-            if (!reserveBytes(exchange, PIPELINED_HEAD_BYTES)) {
-                close();
-            }
-        } else {
+        } else if (exchanges.isEmpty()) {
             lastProgressNanos = System.nanoTime();
             if (HttpUtil.is100ContinueExpected(head)) {
                 var _ = channel.writeAndFlush(
@@ -133,7 +155,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange.body.size() + length > server.limits.maxBodyBytes()) {
             exchange.refusal =
                     MatrixException.tooLarge("the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
-        } else if (reserveBytes(exchange, length)) {
+        } else if (reserveBytes(length)) {
             exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
         } else {
             exchange.refusal = MatrixException.limitExceeded("the server's request buffer is full", BUSY_RETRY_MILLIS);
@@ -227,7 +249,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void finishResponse(Exchange exchange) {
         exchanges.remove(exchange);
-        releaseBytes(exchange);
+        reserveBytes(-exchange.headBytes - exchange.body.size());
         lastProgressNanos = System.nanoTime();
         if (!exchange.keepAlive) {
             close();
@@ -243,26 +265,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
     }
 
-    private boolean reserveBytes(Exchange exchange, int byteCount) {
-        if (server.bufferedRequestBytes + byteCount > server.limits.maxBufferedRequestBytes()) {
+    /** Returns false if the bytes do not fit. A negative {@code byteCount} releases bytes. */
+    private boolean reserveBytes(int byteCount) {
+        if (byteCount > 0
+                && bufferedBytes + byteCount > GUARANTEED_REQUEST_BYTES
+                && server.bufferedRequestBytes + byteCount > server.limits.maxBufferedRequestBytes()) {
             return false;
         }
         server.bufferedRequestBytes += byteCount;
-        exchange.reservedBytes += byteCount;
+        bufferedBytes += byteCount;
         return true;
     }
 
-    private void releaseBytes(Exchange exchange) {
-        server.bufferedRequestBytes -= exchange.reservedBytes;
-        exchange.reservedBytes = 0;
+    /** Returns the size of {@code message} without line ends and chunk framing. */
+    private static int getDecodedSize(HttpObject message) {
+        if (message.decoderResult() instanceof HttpMessageDecoderResult head) {
+            return head.totalSize();
+        }
+        return message instanceof HttpContent content ? content.content().readableBytes() : 0;
     }
 
     /** A request, from its first byte until its response is written. */
     private static final class Exchange {
         final HttpRequest head;
+        final int headBytes;
         final ByteWriter body = new ByteWriter(0);
         boolean keepAlive;
-        int reservedBytes;
 
         @Nullable
         MatrixException refusal;
@@ -270,9 +298,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         Request request;
 
-        Exchange(HttpRequest head) {
+        Exchange(HttpRequest head, int headBytes) {
+            this.headBytes = headBytes;
             this.head = head;
-            keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
+            keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
+                    && head.protocolVersion().isKeepAliveDefault()
+                    && HttpUtil.isKeepAlive(head);
         }
     }
 }

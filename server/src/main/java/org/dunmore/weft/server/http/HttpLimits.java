@@ -3,7 +3,7 @@ package org.dunmore.weft.server.http;
 /**
  * The resources that the clients of one {@link HttpServer} may take.
  *
- * @param maxBufferedRequestBytes the sum of the request bodies that are incomplete or await a response
+ * @param maxBufferedRequestBytes the sum of the requests, heads included, that are incomplete or await a response
  * @param maxBufferedResponseBytes the sum of the responses that sockets have not taken yet
  * @param timeoutMillis how long a connection may stay idle, take to send a request, or take to accept a response
  */

@@ -105,7 +105,7 @@ public final class HttpServer {
                 .setMaxHeaderSize(MAX_HEADER_BYTES);
         HttpConnection connection = new HttpConnection(this, channel);
         connections.add(connection);
-        channel.pipeline().addLast(new HttpServerCodec(decoderConfig), connection);
+        channel.pipeline().addLast(connection.createInputCounter(), new HttpServerCodec(decoderConfig), connection);
     }
 
     private void scheduleTimeoutChecks(Channel boundListener) {

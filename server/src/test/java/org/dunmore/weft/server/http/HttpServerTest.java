@@ -111,15 +111,44 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
-    void incompleteBodiesShareOneLimit() throws Exception {
-        startServer(new HttpLimits(4, 1000, 1000, 1000, 60_000));
-        String request = "PUT /echo/a HTTP/1.0\r\ncontent-length: 200\r\n\r\n" + "x".repeat(200);
-        try (Socket _ = sendRequest("PUT /echo/a HTTP/1.1\r\ncontent-length: 1000\r\n\r\n" + "x".repeat(900))) {
-            waitUntil(() -> server.bufferedRequestBytes == 900);
+    void incompleteBodiesShareOneLimitThatSmallRequestsBypass() throws Exception {
+        startServer(new HttpLimits(4, 10_000, 10_000, 1000, 60_000));
+        String request = "PUT /echo/a HTTP/1.0\r\ncontent-length: 3000\r\n\r\n" + "x".repeat(3000);
+        try (Socket _ = sendRequest("PUT /echo/a HTTP/1.1\r\ncontent-length: 10000\r\n\r\n" + "x".repeat(9900))) {
+            waitUntil(() -> server.bufferedRequestBytes >= 9900);
             assertThat(exchange(request)).contains(" 429 ", "retry-after: 1");
+            assertThat(exchange("PUT /echo/a HTTP/1.0\r\ncontent-length: 1000\r\n\r\n" + "x".repeat(1000)))
+                    .contains(" 200 ");
         }
         waitUntil(() -> server.bufferedRequestBytes == 0);
         assertThat(exchange(request)).contains(" 200 ");
+    }
+
+    @Test
+    void incompleteHeadsCountTowardTheLimit() throws Exception {
+        startServer(new HttpLimits(4, 1000, 10_000, 1000, 60_000));
+        try (Socket _ = sendRequest("GET /" + "x".repeat(9000))) {
+            waitUntil(() -> server.bufferedRequestBytes >= 9000);
+            assertThat(exchange("GET /" + "x".repeat(3000))).isEmpty();
+        }
+        waitUntil(() -> server.bufferedRequestBytes == 0);
+    }
+
+    @Test
+    void reusedConnectionAccumulatesNoChargeAndEndsAfterALongHead() throws Exception {
+        startServer(new HttpLimits(4, 1000, 10_000, 1000, 60_000));
+        try (Socket socket = sendRequest("")) {
+            for (int count = 0; count < 1000; count++) {
+                socket.getOutputStream().write("PUT /echo/a HTTP/1.1\r\ncontent-length: 1\r\n\r\n!".getBytes(UTF_8));
+                for (int next = 0; next != '!'; next = socket.getInputStream().read()) {
+                    assertThat(next).isNotNegative();
+                }
+            }
+            waitUntil(() -> server.bufferedRequestBytes < 100);
+            socket.getOutputStream()
+                    .write(("GET /echo/literal?" + "x".repeat(5000) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
+            assertThat(readText(socket)).contains("connection: close").endsWith("literal");
+        }
     }
 
     @Test

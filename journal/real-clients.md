@@ -1,0 +1,39 @@
+# Real clients and the web page
+
+## Problem
+
+Passing our own tests says little about clients that others wrote. And the built-in page shows text from every user of the federation.
+
+## What each check found
+
+| Check | Result |
+|---|---|
+| 10,242 distinct responses against the specification's OpenAPI schemas (63 operations succeeded at least once) | One deviation, kept: `/joined_members` gives `null` for a missing name or avatar, because matrix-nio requires the name's key. Errors with a status that an operation does not list were checked against the general error schema |
+| 6,000 mutated requests | No internal error |
+| Hydrogen | It shows no room after creating one. I suspected our room IDs; its source does not await the new room. The test opens it from the list |
+| nheko | It stopped at message 61 of 150: it discards a `/messages` page without `end`, and the oldest page had none. No schema check could find that |
+| Quaternion | Nothing. It asks for profiles without a token, and repeats the request with one |
+| Screenshots | Paging back jumped to the top, because the browser anchored the scroll position to the button. Every assertion had passed |
+
+Chromium's requests failed at random with `ERR_FAILED` while other clusters started on the machine. I took the cause to be its
+reaction to changing network interfaces, without confirming the error code. The tests now run in their own network namespace, and it has not recurred.
+
+## Encryption
+
+My first version only raised the power level of `m.room.encryption` to 150. That stops moderators but not creators, and Hydrogen's
+form for a new room has an encryption box. The event cannot be undone and no keys are exchanged, so the server now refuses it.
+`/keys/upload` must succeed or Hydrogen cannot log in. It is the one endpoint that confirms what it does not store.
+
+## The page
+
+It is plain modules with JSDoc types, so a release needs no JavaScript build. Text enters the document only as text nodes, and the
+policy `trusted-types 'none'` makes the browser refuse anything else; a test confirms the refusal.
+
+"Held by N servers" is a query that spreads over the room, so the page asks about the user's newest message only, at growing
+intervals. Earlier messages are its ancestors and show "at least N". On 12 servers cut in half, 12 of 13 counts were exact and took 10 to
+49 ms. The one just after the cut took 5.8 s and said 3 where 6 held it, so the page keeps the greatest count it has seen.
+
+## HTTP buffers
+
+The first limit counted request bodies only. It had two holes: 64 stalled uploads blocked every send, and unfinished heads of
+32 KiB were not counted at all, which over 16,384 connections is 512 MiB. Heads now count, and each connection may always buffer 2 KiB.
