@@ -36,7 +36,10 @@ final class RandomRun {
         RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
         RandomFaults faults = new RandomFaults(simulation);
         RandomAttack attack = new RandomAttack(simulation);
-        simulation.startServers();
+        PeerChecker peerChecker = new PeerChecker(simulation);
+simulation.addFrameListener(peerChecker);
+repeatCheck(peerChecker::checkSuspensions);
+simulation.startServers();
         simulation.runFor(random.nextInt(4000));
         RoomId firstRoomId = workload.createRooms();
         simulation.runFor(random.nextInt(6000));
@@ -50,13 +53,14 @@ final class RandomRun {
         simulation.runFor(durationMillis);
 
         faults.freezeFaults();
-        simulation.runFor(random.nextInt(30) == 0 ? random.nextInt(60_000, 400_000) : random.nextInt(5000));
+        simulation.runFor(random.nextInt(20) == 0 ? random.nextInt(60_000, 400_000) : random.nextInt(5000));
         if (faults.repairFaults(random.nextBoolean() ? 0.5 : 0) > 0) {
             awaitConvergence(workload);
             faults.repairFaults(0);
         }
         awaitConvergence(workload);
-        workload.sendFromAllMembers();
+        faults.restartSomeServers();
+workload.sendFromAllMembers();
         awaitConvergence(workload);
         return new Summary(
                 simulation.queue.getStepCount(),
@@ -66,7 +70,12 @@ final class RandomRun {
                 convergenceMillis);
     }
 
-    private void scheduleRandomly(int count, int durationMillis, Runnable action) {
+    private void repeatCheck(Runnable check) {
+check.run();
+simulation.schedule(CHECK_INTERVAL_MILLIS, () -> repeatCheck(check));
+}
+
+private void scheduleRandomly(int count, int durationMillis, Runnable action) {
         for (int index = 0; index < count; index++) {
             simulation.schedule(random.nextInt(durationMillis), action);
         }

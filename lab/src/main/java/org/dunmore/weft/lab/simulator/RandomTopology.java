@@ -24,7 +24,8 @@ final class RandomTopology {
         RandomGenerator random = simulation.getRandom();
         int siteCount = random.nextInt(1, 4);
         boolean labeled = random.nextBoolean();
-        boolean hasNat = random.nextInt(4) == 0;
+        boolean hasSingleSeed = random.nextBoolean();
+boolean hasNat = random.nextInt(4) == 0;
         boolean hasMetered = random.nextInt(4) == 0;
         List<List<SimulatedServer>> sites = Stream.<List<SimulatedServer>>generate(ArrayList::new)
                 .limit(siteCount)
@@ -39,6 +40,9 @@ final class RandomTopology {
             server.setSite(labeled ? "site" + siteIndex : "");
             server.setBehindNat(behindNat);
             server.setMetered(metered);
+if (hasSingleSeed) {
+server.setSeeds(List.of(publicServer));
+}
             server.setSyncMillis(random.nextInt(4) == 0 ? random.nextInt(20, 300) : 2);
             simulation.trace(() -> server + ": site " + siteIndex + ", labeled=" + labeled + ", NAT=" + behindNat
                     + ", metered=" + metered);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.auth.StateChange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ final class RandomWorkload {
         BURST(3),
         LARGE_MESSAGES(2),
         REDACT(2),
-        TOPIC(2),
+        SEAL(1),
+TOPIC(2),
         JOIN(12),
         INVITE(5),
         LEAVE(4),
@@ -123,7 +125,8 @@ final class RandomWorkload {
                 sendBulk(user, roomId, random.nextInt(8) == 0 ? random.nextInt(250, 400) : random.nextInt(2, 30), 100);
             case LARGE_MESSAGES -> sendBulk(user, roomId, random.nextInt(1, 6), random.nextInt(4000, 60_000));
             case REDACT -> redactEvent(user, roomId);
-            case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
+            case SEAL -> user.sendEvents(roomId, List.of(user.createBody(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + target.id(), "{\"sealed\":" + random.nextBoolean() + "}")));
+case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
             case JOIN -> user.join(roomId, target.server());
             case INVITE -> user.setMembership(roomId, target, "invite");
             case LEAVE -> user.leave(roomId);
@@ -201,7 +204,7 @@ final class RandomWorkload {
     private CompletableFuture<?> sendMessage(SimulatedUser user, RoomId roomId) {
         if (crossesCheckpoint && isJoined(user, roomId)) {
             crossesCheckpoint = false;
-            return user.sendMessages(roomId, CHECKPOINT_EVENT_COUNT - random.nextInt(100), 10);
+            return user.sendMessages(roomId, CHECKPOINT_EVENT_COUNT - random.nextInt(30), 10);
         }
         ServerProcess process = user.server().getProcess();
         CompletableFuture<?> response = user.sendMessage(roomId);

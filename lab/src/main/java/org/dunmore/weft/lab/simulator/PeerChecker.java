@@ -1,0 +1,78 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.PackCodec;
+import static java.util.Objects.requireNonNull;
+/** Checks how honest servers treat their peers: what they let them read, and whom they throttle. */
+final class PeerChecker implements Simulation.FrameListener {
+    private record StreamKey(SimulatedServer source, SimulatedServer subscriber, int streamId) {}
+
+    private final Simulation simulation;
+    private final Map<StreamKey, Message.Subscribe> subscriptions = new HashMap<>();
+
+    PeerChecker(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    @Override
+    public void onFrame(SimulatedServer source, SimulatedServer target, byte[] frame) {
+        Message message;
+        try {
+            message = MessageCodec.decode(frame);
+        } catch (MalformedDataException e) {
+            if (source.isHonest()) {
+                throw new AssertionError(source + " sent a malformed frame", e);
+            }
+            return;
+        }
+        if (message instanceof Message.Subscribe subscribe) {
+            subscriptions.put(new StreamKey(target, source, subscribe.streamId()), subscribe);
+        } else if (source.isHonest() && message instanceof Message.PackChunk chunk && chunk.bytes().length == chunk.packLength()) {
+            checkReadRight(source, target, requireNonNull(subscriptions.get(new StreamKey(source, target, chunk.streamId()))), chunk.bytes());
+        }
+    }
+
+    /** P7: an honest server is never accused of invalid data. It may be throttled for forks that it has or relays. */
+    void checkSuspensions() {
+        List<SimulatedServer> servers = simulation.getServers().stream().filter(SimulatedServer::isHonest).toList();
+        for (SimulatedServer server : servers) {
+            for (Node.Suspension suspension : server.isRunning() ? server.getNode().getSuspensions() : List.<Node.Suspension>of()) {
+                if (!suspension.evidence().startsWith("delivered") && servers.stream().anyMatch(peer -> peer.getName().equals(suspension.serverName()))) {
+                    throw new AssertionError("P7: " + server + " accuses an honest server: " + suspension);
+                }
+            }
+        }
+    }
+
+    /** A right ends at a state event, so a server without one is never sent an event after the last state event. */
+    private static void checkReadRight(SimulatedServer source, SimulatedServer target, Message.Subscribe subscribe, byte[] pack) {
+        Room room = source.findRoom(subscribe.roomId());
+        if (room == null || room.getServers().isJoined(target.getName()) || mayJoin(room.getCurrentState(), subscribe.joiningUser())) {
+            return;
+        }
+        Pack.Entry last = PackCodec.decode(pack).entries().getLast();
+        for (int position = room.getLength() - 1; !room.getEvent(position).isState(); position--) {
+            StoredEvent event = room.getEvent(position);
+            if (event.getSequence() == last.sequence() && event.getTimestamp() == last.timestamp()
+                    && room.getOrigin(event).getCertificate().key().equals(last.origin())) {
+                throw new AssertionError(source + " sent " + event.getId() + " to " + target + ", which may not read it");
+            }
+        }
+    }
+
+    private static boolean mayJoin(RoomState state, String userId) {
+        Membership membership = state.getMembership(userId);
+        return !userId.isEmpty() && membership != Membership.BAN && (membership == Membership.INVITE || state.getJoinRule().equals("public"));
+    }
+}
