@@ -267,7 +267,14 @@ public final class RoomLink {
     void resynchronize(String cause) {
         LOGGER.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
         if (++fruitlessCount > MAX_FRUITLESS_RESYNCHRONIZATIONS) {
-            recordFault(cause);
+            if (replica.isJoined() || replica.getRoom().getLength() == 0 || !replica.isMember(peer.getName())) {
+                recordFault(cause);
+            } else {
+                // A member rightly withholds what it announced before it learned of this server's removal.
+                announcedTips.clear();
+                fruitlessCount = 0;
+                restartStream();
+            }
             return;
         }
         cancelInbound();

@@ -15,29 +15,37 @@ import org.jspecify.annotations.Nullable;
 final class ConvergenceRule {
     private ConvergenceRule() {}
 
-/** Returns what keeps the honest servers in contact from having converged, or null. */
-static @Nullable String findViolation(Simulation simulation) {
-List<SimulatedServer> servers = simulation.getServers().stream().filter(server -> server.isRunning() && server.isHonest()).toList();
-for (SimulatedServer server : servers) {
-for (Room room : server.getNode().getRooms().getRooms()) {
-for (SimulatedServer member : servers) {
-if (!member.equals(server) && room.getServers().isJoined(member.getName()) && !isSettled(simulation, server, room, member)) {
-return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId()) + "; " + Simulation.describeRoom(member, room.getId());
-}
-}
-}
-}
-return null;
-}
+    /** Returns what keeps the honest servers in contact from having converged, or null. */
+    static @Nullable String findViolation(Simulation simulation) {
+        List<SimulatedServer> servers = simulation.getServers().stream()
+                .filter(server -> server.isRunning() && server.isHonest())
+                .toList();
+        for (SimulatedServer server : servers) {
+            for (Room room : server.getNode().getRooms().getRooms()) {
+                for (SimulatedServer member : servers) {
+                    if (!member.equals(server)
+                            && room.getServers().isJoined(member.getName())
+                            && !isSettled(simulation, server, room, member)) {
+                        return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId())
+                                + "; " + Simulation.describeRoom(member, room.getId());
+                    }
+                }
+            }
+        }
+        return null;
+    }
 
-private static boolean isSettled(Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
-if (simulation.getNetwork().canDial(server, member)) {
-return hasReachedMember(simulation, server, room, member);
-}
-// A member behind NAT that has lost the room must find it by dialing the servers in its directory.
-return member.findRoom(room.getId()) != null || !server.isJoined(room.getId()) || !simulation.getNetwork().canDial(member, server)
-|| member.getNode().getPeerStatuses().stream().noneMatch(peer -> peer.name().equals(server.getName()) && peer.descriptor() != null);
-}
+    private static boolean isSettled(Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
+        if (simulation.getNetwork().canDial(server, member)) {
+            return hasReachedMember(simulation, server, room, member);
+        }
+        // A member behind NAT that has lost the room must find it by dialing the servers in its directory.
+        return member.findRoom(room.getId()) != null
+                || !server.isJoined(room.getId())
+                || !simulation.getNetwork().canDial(member, server)
+                || member.getNode().getPeerStatuses().stream()
+                        .noneMatch(peer -> peer.name().equals(server.getName()) && peer.descriptor() != null);
+    }
 
     /** A joined server holds the same events as {@code member}. Any other has handed its last event to some server. */
     private static boolean hasReachedMember(

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
-import static java.util.Objects.requireNonNull;
+
 /** Checks how honest servers treat their peers: what they let them read, and whom they throttle. */
 final class PeerChecker implements Simulation.FrameListener {
     private record StreamKey(SimulatedServer source, SimulatedServer subscriber, int streamId) {}
@@ -38,17 +40,27 @@ final class PeerChecker implements Simulation.FrameListener {
         }
         if (message instanceof Message.Subscribe subscribe) {
             subscriptions.put(new StreamKey(target, source, subscribe.streamId()), subscribe);
-        } else if (source.isHonest() && message instanceof Message.PackChunk chunk && chunk.bytes().length == chunk.packLength()) {
-            checkReadRight(source, target, requireNonNull(subscriptions.get(new StreamKey(source, target, chunk.streamId()))), chunk.bytes());
+        } else if (source.isHonest()
+                && message instanceof Message.PackChunk chunk
+                && chunk.bytes().length == chunk.packLength()) {
+            checkReadRight(
+                    source,
+                    target,
+                    requireNonNull(subscriptions.get(new StreamKey(source, target, chunk.streamId()))),
+                    chunk.bytes());
         }
     }
 
     /** P7: an honest server is never accused of invalid data. It may be throttled for forks that it has or relays. */
     void checkSuspensions() {
-        List<SimulatedServer> servers = simulation.getServers().stream().filter(SimulatedServer::isHonest).toList();
+        List<SimulatedServer> servers = simulation.getServers().stream()
+                .filter(SimulatedServer::isHonest)
+                .toList();
         for (SimulatedServer server : servers) {
-            for (Node.Suspension suspension : server.isRunning() ? server.getNode().getSuspensions() : List.<Node.Suspension>of()) {
-                if (!suspension.evidence().startsWith("delivered") && servers.stream().anyMatch(peer -> peer.getName().equals(suspension.serverName()))) {
+            for (Node.Suspension suspension :
+                    server.isRunning() ? server.getNode().getSuspensions() : List.<Node.Suspension>of()) {
+                if (!suspension.evidence().startsWith("delivered")
+                        && servers.stream().anyMatch(peer -> peer.getName().equals(suspension.serverName()))) {
                     throw new AssertionError("P7: " + server + " accuses an honest server: " + suspension);
                 }
             }
@@ -56,23 +68,30 @@ final class PeerChecker implements Simulation.FrameListener {
     }
 
     /** A right ends at a state event, so a server without one is never sent an event after the last state event. */
-    private static void checkReadRight(SimulatedServer source, SimulatedServer target, Message.Subscribe subscribe, byte[] pack) {
+    private static void checkReadRight(
+            SimulatedServer source, SimulatedServer target, Message.Subscribe subscribe, byte[] pack) {
         Room room = source.findRoom(subscribe.roomId());
-        if (room == null || room.getServers().isJoined(target.getName()) || mayJoin(room.getCurrentState(), subscribe.joiningUser())) {
+        if (room == null
+                || room.getServers().isJoined(target.getName())
+                || mayJoin(room.getCurrentState(), subscribe.joiningUser())) {
             return;
         }
         Pack.Entry last = PackCodec.decode(pack).entries().getLast();
         for (int position = room.getLength() - 1; !room.getEvent(position).isState(); position--) {
             StoredEvent event = room.getEvent(position);
-            if (event.getSequence() == last.sequence() && event.getTimestamp() == last.timestamp()
+            if (event.getSequence() == last.sequence()
+                    && event.getTimestamp() == last.timestamp()
                     && room.getOrigin(event).getCertificate().key().equals(last.origin())) {
-                throw new AssertionError(source + " sent " + event.getId() + " to " + target + ", which may not read it");
+                throw new AssertionError(
+                        source + " sent " + event.getId() + " to " + target + ", which may not read it");
             }
         }
     }
 
     private static boolean mayJoin(RoomState state, String userId) {
         Membership membership = state.getMembership(userId);
-        return !userId.isEmpty() && membership != Membership.BAN && (membership == Membership.INVITE || state.getJoinRule().equals("public"));
+        return !userId.isEmpty()
+                && membership != Membership.BAN
+                && (membership == Membership.INVITE || state.getJoinRule().equals("public"));
     }
 }

@@ -111,17 +111,17 @@ final class RandomFaults {
     }
 
     /** Kills and starts about half of the servers at once, so that they load all that the run has stored. */
-void restartSomeServers() {
-for (SimulatedServer server : simulation.getServers()) {
-if (random.nextBoolean()) {
-simulation.trace(() -> "restart " + server);
-server.kill();
-server.start();
-}
-}
-}
+    void restartSomeServers() {
+        for (SimulatedServer server : simulation.getServers()) {
+            if (random.nextBoolean()) {
+                simulation.trace(() -> "restart " + server);
+                server.kill();
+                server.start();
+            }
+        }
+    }
 
-void takeSnapshots() {
+    void takeSnapshots() {
         simulation.getServers().forEach(server -> snapshots.put(server, server.takeSnapshot()));
     }
 

@@ -37,9 +37,9 @@ final class RandomRun {
         RandomFaults faults = new RandomFaults(simulation);
         RandomAttack attack = new RandomAttack(simulation);
         PeerChecker peerChecker = new PeerChecker(simulation);
-simulation.addFrameListener(peerChecker);
-repeatCheck(peerChecker::checkSuspensions);
-simulation.startServers();
+        simulation.addFrameListener(peerChecker);
+        repeatCheck(peerChecker::checkSuspensions);
+        simulation.startServers();
         simulation.runFor(random.nextInt(4000));
         RoomId firstRoomId = workload.createRooms();
         simulation.runFor(random.nextInt(6000));
@@ -60,7 +60,7 @@ simulation.startServers();
         }
         awaitConvergence(workload);
         faults.restartSomeServers();
-workload.sendFromAllMembers();
+        workload.sendFromAllMembers();
         awaitConvergence(workload);
         return new Summary(
                 simulation.queue.getStepCount(),
@@ -71,11 +71,11 @@ workload.sendFromAllMembers();
     }
 
     private void repeatCheck(Runnable check) {
-check.run();
-simulation.schedule(CHECK_INTERVAL_MILLIS, () -> repeatCheck(check));
-}
+        check.run();
+        simulation.schedule(CHECK_INTERVAL_MILLIS, () -> repeatCheck(check));
+    }
 
-private void scheduleRandomly(int count, int durationMillis, Runnable action) {
+    private void scheduleRandomly(int count, int durationMillis, Runnable action) {
         for (int index = 0; index < count; index++) {
             simulation.schedule(random.nextInt(durationMillis), action);
         }

@@ -25,7 +25,7 @@ final class RandomTopology {
         int siteCount = random.nextInt(1, 4);
         boolean labeled = random.nextBoolean();
         boolean hasSingleSeed = random.nextBoolean();
-boolean hasNat = random.nextInt(4) == 0;
+        boolean hasNat = random.nextInt(4) == 0;
         boolean hasMetered = random.nextInt(4) == 0;
         List<List<SimulatedServer>> sites = Stream.<List<SimulatedServer>>generate(ArrayList::new)
                 .limit(siteCount)
@@ -40,9 +40,9 @@ boolean hasNat = random.nextInt(4) == 0;
             server.setSite(labeled ? "site" + siteIndex : "");
             server.setBehindNat(behindNat);
             server.setMetered(metered);
-if (hasSingleSeed) {
-server.setSeeds(List.of(publicServer));
-}
+            if (hasSingleSeed) {
+                server.setSeeds(List.of(publicServer));
+            }
             server.setSyncMillis(random.nextInt(4) == 0 ? random.nextInt(20, 300) : 2);
             simulation.trace(() -> server + ": site " + siteIndex + ", labeled=" + labeled + ", NAT=" + behindNat
                     + ", metered=" + metered);

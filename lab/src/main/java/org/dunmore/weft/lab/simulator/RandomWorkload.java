@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.auth.StateChange;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -30,7 +30,7 @@ final class RandomWorkload {
         LARGE_MESSAGES(2),
         REDACT(2),
         SEAL(1),
-TOPIC(2),
+        TOPIC(2),
         JOIN(12),
         INVITE(5),
         LEAVE(4),
@@ -125,8 +125,14 @@ TOPIC(2),
                 sendBulk(user, roomId, random.nextInt(8) == 0 ? random.nextInt(250, 400) : random.nextInt(2, 30), 100);
             case LARGE_MESSAGES -> sendBulk(user, roomId, random.nextInt(1, 6), random.nextInt(4000, 60_000));
             case REDACT -> redactEvent(user, roomId);
-            case SEAL -> user.sendEvents(roomId, List.of(user.createBody(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + target.id(), "{\"sealed\":" + random.nextBoolean() + "}")));
-case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
+            case SEAL ->
+                user.sendEvents(
+                        roomId,
+                        List.of(user.createBody(
+                                EventTypes.SEAL,
+                                StateChange.USER_SEAL_PREFIX + target.id(),
+                                "{\"sealed\":" + random.nextBoolean() + "}")));
+            case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
             case JOIN -> user.join(roomId, target.server());
             case INVITE -> user.setMembership(roomId, target, "invite");
             case LEAVE -> user.leave(roomId);
