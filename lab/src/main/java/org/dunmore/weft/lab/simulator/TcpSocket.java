@@ -231,11 +231,14 @@ final class TcpSocket {
             return;
         }
         retryCount = 0;
+        boolean usesWindow = 2 * (sentOffset - acknowledgedOffset) >= windowBytes;
         acknowledgedOffset = Math.max(acknowledgedOffset, offset);
         while (!unacknowledgedSegments.isEmpty() && unacknowledgedSegments.element().endOffset <= offset) {
             Segment segment = unacknowledgedSegments.remove();
+            // As in Linux, a window that the sender does not use does not grow.
+            int growthBytes = usesWindow ? segment.length : 0;
             windowBytes = Math.clamp(
-                    (long) windowBytes + (segment.delayed ? -segment.length / 4 : segment.length),
+                    (long) windowBytes + (segment.delayed ? -segment.length / 4 : growthBytes),
                     MIN_WINDOW_BYTES,
                     MAX_WINDOW_BYTES);
         }
