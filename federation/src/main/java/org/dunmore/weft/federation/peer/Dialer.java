@@ -81,6 +81,7 @@ public final class Dialer {
         final Target target;
         final long startMillis;
         Phase phase = Phase.CONNECTING;
+        long timeoutMillis;
         boolean handshakePaid;
 
         Dial(long id, Target target, long startMillis) {
@@ -243,10 +244,19 @@ public final class Dialer {
             interval = Math.max(interval, target.retryAtOnce ? 0 : FAST_RETRY_MILLIS);
         }
         if (now >= target.lastDialMillis + interval && budget.tryAcquire(now)) {
-            startDial(target, now).handshakePaid = lazyHandshake;
+            Dial dial = startDial(target, now);
+            dial.handshakePaid = lazyHandshake;
+            if (retry && metered) {
+                budget.spend(now, countRepeatedSyns(dial.timeoutMillis));
+            }
             return now + FAST_RETRY_MILLIS;
         }
         return Math.max(target.lastDialMillis + interval, budget.getAvailableMillis(now));
+    }
+
+    /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */
+    private static int countRepeatedSyns(long timeoutMillis) {
+        return 63 - Long.numberOfLeadingZeros(timeoutMillis / 1000 + 1);
     }
 
     private long getRetryInterval(Peer peer, boolean urgent) {
@@ -267,9 +277,9 @@ public final class Dialer {
         scheduler.emit(new Effect.Dial(dial.id, addresses.get(peer.failureCount % addresses.size())));
         // Some dials wait long, in case the path has become slower than the last measurement.
         boolean patient = ++target.dialCount % 8 == 0 || (peer.roundTripMillis < 0 && target.dialCount % 4 == 2);
-        long timeout =
+        dial.timeoutMillis =
                 Math.max(patient ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, 3L * peer.roundTripMillis);
-        failAfter(dial, Phase.CONNECTING, timeout);
+        failAfter(dial, Phase.CONNECTING, dial.timeoutMillis);
         return dial;
     }
 
