@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Dialer;
@@ -148,30 +149,47 @@ public final class RelayDissemination extends DirectDissemination {
         long roundTripMillis = peer.getRoundTripMillis();
         // On an older connection, announced events may still be on their way through a relay.
         boolean isNew = connection != null && now - connection.getOpenedMillis() < 1000 + 2 * roundTripMillis;
+        if (ownRank > 0 && now - replica.getLastBulkMillisOfAnyRoom() < BULK_PAUSE_MILLIS) {
+            return HEAL_MILLIS;
+        }
         return (isNew ? 0 : 500 + 2 * roundTripMillis)
                 + Math.min(ownRank, MAX_WAITING_RANK) * (2000 + 4 * roundTripMillis);
     }
 
     @Override
     public long getMaxGraftMillis() {
-        return isReceivingBulk(context.scheduler().getNow()) ? 600_000 : 1000;
+        // A short stream would be followed by another, with 70 bytes of heads for each origin.
+        return isReceivingBulk(context.scheduler().getNow()) ? 600_000 : 10_000;
     }
 
     /** Connects to the highest ranked reachable member of {@code site}, and probes those above it. */
     private void connectRelay(List<Peer> site, long now) {
-        boolean anyReachable = !site.stream().allMatch(Peer::isUnreachable);
+        Optional<Peer> connected = site.stream()
+                .filter(member -> member.isConnected() && !replica.isSuspended(member))
+                .findFirst();
+        connected.ifPresent(pushTargets::add);
+        boolean urgent = ownRank == 0 && connected.isEmpty();
+        // The fetcher's stream carries the other origins' events until the gap has crossed.
+        if (!urgent && now - replica.getLastBulkMillisOfAnyRoom() < 2 * BULK_PAUSE_MILLIS) {
+            connected.ifPresent(member -> dialer.demand(member, Dialer.Demand.CONNECT));
+            return;
+        }
         for (Peer member : site) {
             if (member.isUnreachable()) {
-                dialer.demand(member, ownRank == 0 && !anyReachable ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PROBE);
-            } else if (!replica.isSuspended(member)) {
-                // The fetcher's stream carries the other origins' events until the gap has crossed.
-                if (member.isConnected()
-                        || ownRank == 0
-                        || (now - member.getReachableSinceMillis() > 2 * BULK_PAUSE_MILLIS
-                                && now - replica.getLastBulkMillisOfAnyRoom() > BULK_PAUSE_MILLIS)) {
-                    dialer.demand(member, Dialer.Demand.CONNECT);
+                if (urgent || site.indexOf(member) < ANNOUNCER_COUNT) {
+                    dialer.demand(member, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PROBE);
                 }
-                site.stream().filter(Peer::isConnected).findFirst().ifPresent(pushTargets::add);
+            } else if (!replica.isSuspended(member)) {
+                if (urgent) {
+                    // One handshake at a time, although a probe may reach a higher rank meanwhile.
+                    Peer relay = site.stream()
+                            .filter(peer -> !peer.isUnreachable() && !replica.isSuspended(peer))
+                            .min(Comparator.comparingLong(Peer::getReachableSinceMillis))
+                            .orElse(member);
+                    dialer.demand(relay, Dialer.Demand.CONNECT);
+                } else if (member.isConnected() || now - member.getReachableSinceMillis() > HEAL_MILLIS) {
+                    dialer.demand(member, Dialer.Demand.LAZY_CONNECT);
+                }
                 return;
             }
         }
