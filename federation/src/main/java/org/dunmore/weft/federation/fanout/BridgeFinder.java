@@ -82,7 +82,10 @@ final class BridgeFinder {
                         && !member.isMetered()
                         && !member.getAddresses().isEmpty())
                 .toList();
-        failed.forEach(member -> dialer.demand(member, Dialer.Demand.PROBE));
+        // All servers of a side probe all of the other side, which must not compete with a gap for the healed link.
+        if (!failed.isEmpty() && now - replica.getLastBulkMillisOfAnyRoom() >= STALE_FAILURE_MILLIS) {
+            failed.forEach(member -> dialer.demand(member, Dialer.Demand.PROBE));
+        }
         return failed.isEmpty() ? Scheduler.NEVER : now + Dialer.LEASE_MILLIS;
     }
 

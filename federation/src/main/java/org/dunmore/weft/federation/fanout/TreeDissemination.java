@@ -102,7 +102,7 @@ public final class TreeDissemination implements Dissemination {
 
     @Override
     public long getAnnounceIntervalMillis(RoomLink link) {
-        boolean far = link.getPeer().isFar();
+        boolean far = hasLongRoundTrip(link.getPeer());
         boolean metered = context.settings().metered() || link.getPeer().isMetered();
         return switch (link.getMode()) {
             case LAZY -> metered ? 15_000 : far ? 5000 : 1000;
@@ -113,8 +113,8 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public long getRepairDelayMillis(RoomLink link) {
         // Lazy links are few, and go first. Any other connection between two members is the last resort.
-        long delay =
-                (link.getPeer().isFar() ? 3000 : 1200) + 6L * link.getPeer().getRoundTripMillis();
+        long delay = (hasLongRoundTrip(link.getPeer()) ? 3000 : 1200)
+                + 6L * link.getPeer().getRoundTripMillis();
         return link.getMode() == LinkMode.NONE ? 5 * delay / 2 : delay;
     }
 
@@ -132,6 +132,13 @@ public final class TreeDissemination implements Dissemination {
             }
         });
         return unreachable;
+    }
+
+    /** Over a short round trip, a second source wastes little even if it is in another site. */
+    private static boolean hasLongRoundTrip(Peer peer) {
+        return peer.isFar()
+                && (peer.getLastReachedMillis() == Scheduler.DISTANT_PAST
+                        || peer.getRoundTripMillis() >= Peer.NEAR_ROUND_TRIP_MILLIS);
     }
 
     /** Returns the nearest usable candidates in order of preference, and probes those that could be better. */
@@ -158,7 +165,11 @@ public final class TreeDissemination implements Dissemination {
         if (usable.isEmpty()) {
             failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.FAST_PROBE));
         } else if (nearCount < NEIGHBOR_COUNT && !context.settings().metered()) {
-            failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.PROBE));
+            // The top server of a site must find a near candidate before a gap starts to cross from a far one.
+            for (Peer candidate : failed) {
+                boolean urgent = nearCount == 0 && candidate.getDistanceClass() == 0;
+                dialer.demand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PROBE);
+            }
         }
         usable.sort(Comparator.comparingInt(Peer::getDistanceClass));
         return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
@@ -175,7 +186,8 @@ public final class TreeDissemination implements Dissemination {
                 && neighbors.getFirst().isConnected()) {
             Peer preferred = neighbors.getFirst();
             boolean quiet = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
-                    && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
+                    && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS
+                    && replica.getLink(preferred).getBudget().getEvidence().isEmpty();
             if ((parent.isFar() && !preferred.isFar())
                     || (quiet && !preferred.isFar())
                     || (quiet && preferred.getDistanceClass() < parent.getDistanceClass())) {
@@ -235,7 +247,7 @@ public final class TreeDissemination implements Dissemination {
     }
 
     private boolean mayConnectLazily(Peer neighbor, long now) {
-        if (!neighbor.isFar()) {
+        if (!hasLongRoundTrip(neighbor)) {
             return true;
         }
         return ((rankedMembers.size() >= LARGE_ROOM_SIZE && !context.settings().metered())
