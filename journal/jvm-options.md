@@ -47,3 +47,7 @@ bounds the heap until live data needs more, and `-Xmx` can be 512 MiB. Resident 
 
 **Cost.** About 24 full collections of 45–90 ms in a run. Collection takes 1.7 of the 7.2 CPU-seconds. The likely cause is that
 everything which passes through the segment, pack and render caches lives long enough to be promoted.
+
+With 24 servers and 60,000 events a side, the highest peak was 229 MiB. The soft limit is a poor fit for 5,000 syncing clients on one
+server: their waiting requests are promoted, and a full collection of 160–300 ms runs every 3 s (`sync.md`). A higher `-Xms` makes
+those collections rarer but not shorter; that case is unsolved.
