@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.graph;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
@@ -10,12 +11,15 @@ import org.dunmore.weft.core.store.Table;
 /**
  * Finds a position by event ID. An entry is 32 bits of the ID and the position, and the log confirms each match.
  *
- * <p>The newest entries are in hash tables. Each full generation is stored as 256 values, by the ID's first byte, so
- * indexing costs 1/32 of a write for each event and a look-up of an old ID scans 1/256 of the index.
+ * <p>The newest entries are in hash tables. Each full generation is stored as 256 values, by the ID's first byte, in a
+ * ring of 16 generations. Each turn of the ring is stored again as 4,096 values. So indexing costs 1/16 of a write for
+ * each event, and a look-up among 4,000,000 events reads 46 short values.
  */
 final class IdIndex {
     static final int GENERATION_SIZE = 8192;
+    static final int RING_SIZE = 16 * GENERATION_SIZE;
     private static final int BUCKET_COUNT = 256;
+    private static final int ENTRY_BYTES = 8;
 
     private final KeyValueStore store;
     private final int roomNumber;
@@ -58,22 +62,24 @@ final class IdIndex {
         if (generationStart == 0) {
             return -1;
         }
-        long prefix = getPrefix(id);
-        int bucket = (int) (prefix >>> 32);
+        int position = scanBucket((int) (id.word0() >>> 56), id);
+        return position >= 0 || generationStart < RING_SIZE
+                ? position
+                : scanBucket(BUCKET_COUNT + (int) (id.word0() >>> 52), id);
+    }
+
+    private int scanBucket(int bucket, EventId id) {
+        int fingerprint = (int) getPrefix(id);
         int[] position = {-1};
-        store.scanBackward(
-                Table.ID_INDEX.createKey(roomNumber, bucket),
-                Table.ID_INDEX.createKey(roomNumber, bucket + 1),
-                (_, value) -> {
-                    ByteReader reader = new ByteReader(value);
-                    while (position[0] < 0 && reader.getRemaining() > 0) {
-                        long entry = reader.readLong();
-                        if ((int) (entry >>> 32) == (int) prefix && hasId((int) entry, id)) {
-                            position[0] = (int) entry;
-                        }
-                    }
-                    return position[0] < 0;
-                });
+        store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
+            for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
+                if (ByteReader.getInt(value, offset) == fingerprint
+                        && hasId(ByteReader.getInt(value, offset + Integer.BYTES), id)) {
+                    position[0] = ByteReader.getInt(value, offset + Integer.BYTES);
+                }
+            }
+            return position[0] < 0;
+        });
         return position[0];
     }
 
@@ -109,11 +115,33 @@ final class IdIndex {
             }
         }
         for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-            store.put(Table.ID_INDEX.createKey(roomNumber, bucket, generationStart), buckets[bucket].toByteArray());
+            store.put(
+                    Table.ID_INDEX.createKey(roomNumber, bucket, generationStart % RING_SIZE),
+                    buckets[bucket].toByteArray());
         }
         previousTable = currentTable;
         currentTable = new long[previousTable.length];
         generationStart += GENERATION_SIZE;
+        if (generationStart % RING_SIZE == 0) {
+            IntStream.range(0, BUCKET_COUNT).forEach(this::splitBucket);
+        }
+    }
+
+    /** Copies a bucket of the full ring into 16 permanent ones, by the next four bits of the ID. */
+    private void splitBucket(int bucket) {
+        ByteWriter[] parts = new ByteWriter[16];
+        Arrays.setAll(parts, _ -> new ByteWriter(384));
+        store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
+            for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
+                parts[(value[offset] & 0xFF) >> 4].writeBytes(value, offset, ENTRY_BYTES);
+            }
+            return true;
+        });
+        for (int part = 0; part < parts.length; part++) {
+            int permanentBucket = BUCKET_COUNT + bucket * parts.length + part;
+            store.put(
+                    Table.ID_INDEX.createKey(roomNumber, permanentBucket, generationStart), parts[part].toByteArray());
+        }
     }
 
     private boolean hasId(int position, EventId id) {
