@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.Json;
@@ -122,11 +123,16 @@ public final class AutoSealPolicy {
         }
 
         void findEvasions(long nowMillis) {
+            Set<String> serverNames = unsealedBansByUser.keySet().stream()
+                    .map(Identifiers::getServerName)
+                    .collect(Collectors.toSet());
             for (int position = scannedLength;
                     position < room.getLength() && !unsealedBansByUser.isEmpty();
                     position++) {
                 StoredEvent event = room.getEvent(position);
-                StateEvent ban = event.isAccepted()
+                StateEvent ban = serverNames.contains(
+                                        room.getOrigin(event).getCertificate().name())
+                                && event.isAccepted()
                         ? unsealedBansByUser.get(event.getBody().sender())
                         : null;
                 if (ban != null

@@ -140,6 +140,9 @@ final class EventRenderer {
         if (shown.redaction() != null) {
             return new Content(Json.MAPPER.writeValueAsBytes(Contents.redactContent(body)), false);
         }
+        if (PlainContent.isPlain(body.content())) {
+            return new Content(body.content(), false);
+        }
         ObjectNode content = Json.parseObject(body.content());
         return content == null ? new Content(EMPTY_CONTENT, false) : new Content(body.content(), content.has("url"));
     }

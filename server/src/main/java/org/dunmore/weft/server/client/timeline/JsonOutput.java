@@ -63,10 +63,7 @@ final class JsonOutput {
     }
 
     JsonOutput writeString(String value) {
-        beginValue()
-                .writeByte('"')
-                .writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(value))
-                .writeByte('"');
+        beginValue().writeByte('"').writeBytes(escapeString(value)).writeByte('"');
         return this;
     }
 
@@ -102,6 +99,16 @@ final class JsonOutput {
         }
         needsComma = true;
         return bytes;
+    }
+
+    private static byte[] escapeString(String value) {
+        byte[] encoded = value.getBytes(UTF_8);
+        for (byte unit : encoded) {
+            if (unit < ' ' || unit == '"' || unit == '\\') {
+                return JsonStringEncoder.getInstance().quoteAsUTF8(value);
+            }
+        }
+        return encoded;
     }
 
     private JsonOutput begin(char bracket) {

@@ -212,7 +212,7 @@ final class SyncBatch {
     }
 
     private void readRemoteInvites() {
-        for (RoomGateway.RemoteInvite invite : services.gateway().getInvites(viewer.userId())) {
+        for (RoomGateway.RemoteInvite invite : services.remoteInvites().getInvites(viewer.userId())) {
             if (!memberRoomIds.contains(invite.roomId()) && options.room().acceptsRoom(invite.roomId())) {
                 invites.addRemoteInvite(invite);
             }

@@ -31,7 +31,7 @@ public final class TimelineApi {
                 rooms,
                 new ViewRegistry(context.store(), rooms),
                 new MembershipIndex(rooms, this::wakeUser),
-                context.gateway(),
+                new RemoteInvites(context.gateway()),
                 userData,
                 new RenderCache(),
                 new RoomSummaries(),

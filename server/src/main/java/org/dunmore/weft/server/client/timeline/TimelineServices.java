@@ -6,7 +6,6 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
-import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 
@@ -15,7 +14,7 @@ record TimelineServices(
         RoomRegistry rooms,
         ViewRegistry views,
         MembershipIndex memberships,
-        RoomGateway gateway,
+        RemoteInvites remoteInvites,
         UserDataSource userData,
         RenderCache renderCache,
         RoomSummaries summaries,
