@@ -15,6 +15,11 @@ final class RemoteInvites {
         gateway.addInviteListener(usersWithoutInvites::remove);
     }
 
+    /** The gateway hides invites to a room while a local user is joined, so any local leave may reveal one. */
+    void handleMembershipChange() {
+        usersWithoutInvites.clear();
+    }
+
     List<RoomGateway.RemoteInvite> getInvites(String userId) {
         List<RoomGateway.RemoteInvite> invites =
                 usersWithoutInvites.contains(userId) ? List.of() : gateway.getInvites(userId);

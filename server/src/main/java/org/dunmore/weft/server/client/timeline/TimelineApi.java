@@ -27,11 +27,15 @@ public final class TimelineApi {
 
     public TimelineApi(ServerContext context, UserDataSource userData) {
         RoomRegistry rooms = context.rooms();
+        RemoteInvites remoteInvites = new RemoteInvites(context.gateway());
         services = new TimelineServices(
                 rooms,
                 new ViewRegistry(context.store(), rooms),
-                new MembershipIndex(rooms, this::wakeUser),
-                new RemoteInvites(context.gateway()),
+                new MembershipIndex(rooms, userId -> {
+                    remoteInvites.handleMembershipChange();
+                    wakeUser(userId);
+                }),
+                remoteInvites,
                 userData,
                 new RenderCache(),
                 new RoomSummaries(),
