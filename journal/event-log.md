@@ -50,8 +50,8 @@ removal without revealing later events. The removal's writer always can, and off
 
 ## Flow control
 
-The design asked for credit. I used TCP's own window instead: the receiver stops reading at 1 MiB of queued packs, and the sender keeps an
-eighth of a second of data unsent. Credit alone would not do, since a window that fills a 600 ms satellite is a minute of a 256 kbit/s link,
+The design asked for credit. I used TCP's own window instead: the receiver stops reading at 1 MiB of queued packs, and the sender keeps a
+quarter of a second of data unsent. Credit alone would not do, since a window that fills a 600 ms satellite is a minute of a 256 kbit/s link,
 with live events behind it; so the socket's back-pressure was needed anyway, and credit would have been a second mechanism for the same job.
 
 ## Missing parents

@@ -20,6 +20,14 @@ public final class ByteWriter {
         buffer = new byte[initialCapacity];
     }
 
+    /** Returns a writer that takes ownership of {@code bytes} and continues after them. */
+    public static ByteWriter wrap(byte[] bytes) {
+        ByteWriter writer = new ByteWriter(0);
+        writer.buffer = bytes;
+        writer.size = bytes.length;
+        return writer;
+    }
+
     public int size() {
         return size;
     }

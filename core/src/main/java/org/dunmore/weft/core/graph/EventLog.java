@@ -21,7 +21,7 @@ final class EventLog {
 
     private final KeyValueStore store;
     private final int roomNumber;
-    private final SizedCache<Segment> cache;
+    private final RoomCaches caches;
     private final RowWriter rowWriter = new RowWriter();
     private Segment tail = new Segment(256);
     private int length;
@@ -32,10 +32,10 @@ final class EventLog {
     private @Nullable Segment lastReadSegment;
     private int lastReadStart;
 
-    EventLog(KeyValueStore store, int roomNumber, SizedCache<Segment> cache) {
+    EventLog(KeyValueStore store, int roomNumber, RoomCaches caches) {
         this.store = store;
         this.roomNumber = roomNumber;
-        this.cache = cache;
+        this.caches = caches;
         store.scanBackward(Table.SEGMENTS.createKey(roomNumber), Table.SEGMENTS.createKey(roomNumber + 1), (key, _) -> {
             length = new ByteReader(key, key.length - Integer.BYTES, key.length).readInt() + Segment.ROW_COUNT;
             return false;
@@ -60,8 +60,24 @@ final class EventLog {
     StoredEvent getEvent(int position) {
         Objects.checkIndex(position, length);
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment = position >= length - tail.rowCount ? tail : getSealedSegment(position - rowIndex);
+        Segment segment = position >= length - tail.rowCount ? tail : findCachedSegment(position - rowIndex);
+        if (segment == null) {
+            byte[] row = caches.rows().get(roomNumber, position);
+            if (row != null) {
+                return new StoredEvent(this, row, 0, position);
+            }
+            segment = loadSegment(position - rowIndex);
+        }
         return new StoredEvent(this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], position);
+    }
+
+    /** Keeps a row that later events are likely to cite, so that reading it then does not load its whole segment. */
+    void retainRow(int position) {
+        int rowIndex = position & (Segment.ROW_COUNT - 1);
+        Segment segment = position >= length - tail.rowCount ? tail : findCachedSegment(position - rowIndex);
+        if (segment != null) {
+            caches.rows().put(roomNumber, position, segment.copyRow(rowIndex));
+        }
     }
 
     byte[] getLargeContent(int position) {
@@ -74,6 +90,9 @@ final class EventLog {
             store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), content);
         }
         tail.appendRow(rowWriter.encodeRow(row, length++, branch, cutPoint));
+        if (row.signature() != null) {
+            retainRow(length - 1);
+        }
         if (tail.rowCount == Segment.ROW_COUNT) {
             sealTail();
         } else if (cutPoint) {
@@ -94,25 +113,24 @@ final class EventLog {
         ByteWriter value = new ByteWriter();
         COMPRESSION.writeBlock(tail.data.getBuffer(), 0, tail.data.size(), value);
         store.put(Table.SEGMENTS.createKey(roomNumber, length - Segment.ROW_COUNT), value.toByteArray());
-        cache.put(roomNumber, length - Segment.ROW_COUNT, tail);
+        caches.segments().put(roomNumber, length - Segment.ROW_COUNT, tail);
         tail = new Segment(tail.data.size() + tail.data.size() / 8);
         flushedLength = length;
         flushedTailBytes = 0;
     }
 
-    private Segment getSealedSegment(int startPosition) {
-        Segment segment = lastReadStart == startPosition ? lastReadSegment : null;
-        if (segment == null) {
-            segment = cache.get(roomNumber, startPosition);
+    private @Nullable Segment findCachedSegment(int startPosition) {
+        if (lastReadSegment == null || lastReadStart != startPosition) {
+            lastReadSegment = caches.segments().get(roomNumber, startPosition);
+            lastReadStart = startPosition;
         }
-        if (segment == null) {
-            byte[] value = requireNonNull(store.get(Table.SEGMENTS.createKey(roomNumber, startPosition)));
-            segment = new Segment(0);
-            segment.appendRows(Compression.readBlock(new ByteReader(value), Integer.MAX_VALUE));
-            cache.put(roomNumber, startPosition, segment);
-        }
-        lastReadSegment = segment;
-        lastReadStart = startPosition;
+        return lastReadSegment;
+    }
+
+    private Segment loadSegment(int startPosition) {
+        byte[] value = requireNonNull(store.get(Table.SEGMENTS.createKey(roomNumber, startPosition)));
+        Segment segment = new Segment(Compression.readBlock(new ByteReader(value), Integer.MAX_VALUE));
+        caches.segments().put(roomNumber, startPosition, segment);
         return segment;
     }
 }

@@ -155,6 +155,9 @@ public final class PackBuilder {
                         ? externalPositions.length + entryIndex
                         : Arrays.binarySearch(externalPositions, references[i]);
             }
+            if (!extended.get(index)) {
+                room.retainEvent(event.getPosition());
+            }
             ServerCertificate certificate = room.getOrigin(event).getCertificate();
             if (event.getSequence() == 1) {
                 certificates.put(certificate.key(), certificate.encoded());

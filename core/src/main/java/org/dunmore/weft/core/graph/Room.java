@@ -31,12 +31,12 @@ public final class Room {
     private final RoomServers servers = new RoomServers(this);
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
-    Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number, SizedCache<Segment> segmentCache) {
+    Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
         this.registry = registry;
         this.store = store;
         this.id = id;
         this.number = number;
-        log = new EventLog(store, number, segmentCache);
+        log = new EventLog(store, number, registry.caches);
         chains = new Chains(store, number);
         stateGraph = new StateGraph(store, number);
         int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
@@ -86,7 +86,8 @@ public final class Room {
      */
     public int findRecentPosition(EventId eventId) {
         int position = idIndex.findRecentPosition(eventId);
-        Integer signedPosition = position >= 0 ? null : registry.signedPositionCache.get(number, getCacheKey(eventId));
+        Integer signedPosition =
+                position >= 0 ? null : registry.caches.signedPositions().get(number, getCacheKey(eventId));
         return signedPosition != null && getEvent(signedPosition).getId().equals(eventId) ? signedPosition : position;
     }
 
@@ -94,8 +95,12 @@ public final class Room {
         return (int) (eventId.word0() >>> 33);
     }
 
+    void retainEvent(int position) {
+        log.retainRow(position);
+    }
+
     SizedCache<int[]> getPastCache() {
-        return registry.pastCache;
+        return registry.caches.pasts();
     }
 
     public Chains getChains() {
@@ -198,7 +203,7 @@ public final class Room {
         chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
         idIndex.add(event.id(), position);
         if (row.signature() != null) {
-            registry.signedPositionCache.put(number, getCacheKey(event.id()), position);
+            registry.caches.signedPositions().put(number, getCacheKey(event.id()), position);
         }
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();

@@ -30,24 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /** All rooms of one server, and the authoring of that server's own events. */
 public final class RoomRegistry {
-    private static final int SEGMENT_CACHE_BYTES = 6 << 20;
-    private static final int PAST_CACHE_BYTES = 1 << 20;
-    private static final int SIGNED_POSITION_CACHE_COUNT = 16_384;
     private static final long MAX_TIMESTAMP_ADVANCE_MILLIS = 300_000;
 
     final EventCodec codec = new EventCodec();
 
-    /** The causal pasts of state events, as the highest sequence of each branch. */
-    final SizedCache<int[]> pastCache =
-            new SizedCache<>(PAST_CACHE_BYTES, sequences -> 64 + Integer.BYTES * sequences.length);
-
-    /** The positions of the latest signed events, by room number and 31 bits of the ID. */
-    final SizedCache<Integer> signedPositionCache = new SizedCache<>(SIGNED_POSITION_CACHE_COUNT, _ -> 1);
+    final RoomCaches caches = new RoomCaches();
 
     private final KeyValueStore store;
     private final ServerIdentity identity;
     private final LongSupplier wallClock;
-    private final SizedCache<Segment> segmentCache = new SizedCache<>(SEGMENT_CACHE_BYTES, Segment::getRetainedBytes);
     private final Map<RoomId, Room> roomsById = new LinkedHashMap<>();
     private final Int2ObjectMap<Room> roomsByNumber = new Int2ObjectOpenHashMap<>();
     private final List<Consumer<Room>> appendListeners = new ArrayList<>();
@@ -275,7 +266,7 @@ public final class RoomRegistry {
     }
 
     private Room addRoom(RoomId roomId, int number) {
-        Room room = new Room(this, store, roomId, number, segmentCache);
+        Room room = new Room(this, store, roomId, number);
         roomsById.put(roomId, room);
         roomsByNumber.put(number, room);
         nextRoomNumber = number + 1;

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 
@@ -15,6 +16,17 @@ final class Segment {
         data = new ByteWriter(initialCapacity);
     }
 
+    /** Takes ownership of {@code rows}. */
+    Segment(byte[] rows) {
+        data = ByteWriter.wrap(rows);
+        indexRows(0);
+    }
+
+    byte[] copyRow(int rowIndex) {
+        int end = rowIndex + 1 < rowCount ? rowOffsets[rowIndex + 1] : data.size();
+        return Arrays.copyOfRange(data.getBuffer(), rowOffsets[rowIndex], end);
+    }
+
     void appendRow(ByteWriter row) {
         data.writeVarint(row.size());
         rowOffsets[rowCount++] = data.size();
@@ -25,6 +37,10 @@ final class Segment {
     void appendRows(byte[] rows) {
         int start = data.size();
         data.writeBytes(rows);
+        indexRows(start);
+    }
+
+    private void indexRows(int start) {
         ByteReader reader = new ByteReader(data.getBuffer(), start, data.size());
         while (reader.getRemaining() > 0) {
             rowOffsets[rowCount++] = reader.skip(reader.readVarint());

@@ -334,8 +334,11 @@ public final class Connection {
     private final class OutboundWorker implements FairQueue.Worker {
         @Override
         public boolean hasWork() {
-            // An eighth of a second of data keeps the link full, and bounds the wait of live events behind a gap.
-            int window = Math.clamp(getWriteRate() / 8, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES);
+            // A quarter of a second of data keeps the link full, and bounds the wait of live events behind a gap.
+            int window = Math.clamp(
+                    getWriteRate() / 4,
+                    peer.hasShortRoundTrip() ? MAX_WRITE_WINDOW_BYTES : MIN_WRITE_WINDOW_BYTES,
+                    MAX_WRITE_WINDOW_BYTES);
             return open && !outboundLanes.isEmpty() && unsentBytes < window && !isThrottled();
         }
 
