@@ -225,10 +225,12 @@ public final class RoomLink {
             sentMode = ownMode;
             connection.send(new Link(roomId, ownMode));
         }
-        if (isEager() && !ownPresence.equals(sentPresence) && replica.isMember(peer.getName())) {
-            sentPresence = ownPresence;
+        // A removed peer that kept its last report would not look for a member that can show it the removal.
+        Set<Integer> presence = replica.isMember(peer.getName()) ? ownPresence : Set.of();
+        if (isEager() && !presence.equals(sentPresence)) {
+            sentPresence = presence;
             connection.send(new Presence(
-                    roomId, ownPresence.stream().limit(Presence.MAX_MEMBERS).toList()));
+                    roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
         }
         if (getMode() != LinkMode.NONE || inbound != null) {
             connection.markUsed();
