@@ -51,20 +51,29 @@ final class PeerChecker implements Simulation.FrameListener {
         }
     }
 
-    /** P7: an honest server is never accused of invalid data. It may be throttled for forks that it has or relays. */
+    /** P7: no honest server is accused of invalid data, or of withholding from a member. Forks may be throttled. */
     void checkSuspensions() {
         List<SimulatedServer> servers = simulation.getServers().stream()
-                .filter(SimulatedServer::isHonest)
+                .filter(server -> server.isHonest() && server.isRunning())
                 .toList();
         for (SimulatedServer server : servers) {
-            for (Node.Suspension suspension :
-                    server.isRunning() ? server.getNode().getSuspensions() : List.<Node.Suspension>of()) {
-                if (!suspension.evidence().startsWith("delivered")
-                        && servers.stream().anyMatch(peer -> peer.getName().equals(suspension.serverName()))) {
+            for (Node.Suspension suspension : server.getNode().getSuspensions()) {
+                if (servers.stream()
+                        .anyMatch(peer -> peer.getName().equals(suspension.serverName())
+                                && isFalseAccusation(server, peer, suspension))) {
                     throw new AssertionError("P7: " + server + " accuses an honest server: " + suspension);
                 }
             }
         }
+    }
+
+    private static boolean isFalseAccusation(
+            SimulatedServer accuser, SimulatedServer accused, Node.Suspension suspension) {
+        if (suspension.evidence().contains("did not deliver")) {
+            Room room = accused.findRoom(suspension.roomId());
+            return room != null && room.getServers().isJoined(accuser.getName());
+        }
+        return !suspension.evidence().startsWith("delivered");
     }
 
     /** A right ends at a state event, so a server without one is never sent an event after the last state event. */

@@ -119,33 +119,42 @@ final class RandomWorkload {
         if (!user.server().isRunning()) {
             return;
         }
-        submitRequest(user, target.server(), roomId, action + " " + target, () -> switch (action) {
-            case MESSAGE -> sendMessage(user, roomId);
-            case BURST ->
-                sendBulk(user, roomId, random.nextInt(8) == 0 ? random.nextInt(250, 400) : random.nextInt(2, 30), 100);
-            case LARGE_MESSAGES -> sendBulk(user, roomId, random.nextInt(1, 6), random.nextInt(4000, 60_000));
-            case REDACT -> redactEvent(user, roomId);
-            case SEAL ->
-                user.sendEvents(
-                        roomId,
-                        List.of(user.createBody(
-                                EventTypes.SEAL,
-                                StateChange.USER_SEAL_PREFIX + target.id(),
-                                "{\"sealed\":" + random.nextBoolean() + "}")));
-            case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
-            case JOIN -> user.join(roomId, target.server());
-            case INVITE -> user.setMembership(roomId, target, "invite");
-            case LEAVE -> user.leave(roomId);
-            case KICK -> user.setMembership(roomId, target, "leave");
-            case BAN -> user.setMembership(roomId, target, "ban");
-            case SET_POWER -> changePower(user, roomId, target);
-            case SET_JOIN_RULE ->
-                sendState(user, roomId, EventTypes.JOIN_RULES, "{\"join_rule\":\"" + drawJoinRule() + "\"}");
-            case CREATE_ROOM ->
-                roomIds.size() < MAX_ROOM_COUNT
-                        ? user.createRoom(drawJoinRule()).thenApply(roomIds::add)
-                        : user.sendMessage(roomId);
-        });
+        submitRequest(
+                user,
+                action == Action.JOIN ? target.server() : user.server(),
+                roomId,
+                action + " " + target,
+                () -> switch (action) {
+                    case MESSAGE -> sendMessage(user, roomId);
+                    case BURST ->
+                        sendBulk(
+                                user,
+                                roomId,
+                                random.nextInt(8) == 0 ? random.nextInt(250, 400) : random.nextInt(2, 30),
+                                100);
+                    case LARGE_MESSAGES -> sendBulk(user, roomId, random.nextInt(1, 6), random.nextInt(4000, 60_000));
+                    case REDACT -> redactEvent(user, roomId);
+                    case SEAL ->
+                        user.sendEvents(
+                                roomId,
+                                List.of(user.createBody(
+                                        EventTypes.SEAL,
+                                        StateChange.USER_SEAL_PREFIX + target.id(),
+                                        "{\"sealed\":" + random.nextBoolean() + "}")));
+                    case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
+                    case JOIN -> user.join(roomId, target.server());
+                    case INVITE -> user.setMembership(roomId, target, "invite");
+                    case LEAVE -> user.leave(roomId);
+                    case KICK -> user.setMembership(roomId, target, "leave");
+                    case BAN -> user.setMembership(roomId, target, "ban");
+                    case SET_POWER -> changePower(user, roomId, target);
+                    case SET_JOIN_RULE ->
+                        sendState(user, roomId, EventTypes.JOIN_RULES, "{\"join_rule\":\"" + drawJoinRule() + "\"}");
+                    case CREATE_ROOM ->
+                        roomIds.size() < MAX_ROOM_COUNT
+                                ? user.createRoom(drawJoinRule()).thenApply(roomIds::add)
+                                : user.sendMessage(roomId);
+                });
     }
 
     /** Sends one message from each user who is joined on a running server, in each room. */
