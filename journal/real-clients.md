@@ -11,7 +11,7 @@ Passing our own tests says little about clients that others wrote. And the built
 | 10,242 distinct responses against the specification's OpenAPI schemas (63 operations succeeded at least once) | One deviation, kept: `/joined_members` gives `null` for a missing name or avatar, because matrix-nio requires the name's key. Errors with a status that an operation does not list were checked against the general error schema |
 | 6,000 mutated requests | No internal error |
 | Hydrogen | It shows no room after creating one. I suspected our room IDs; its source does not await the new room. The test opens it from the list |
-| nheko | It stopped at message 61 of 150: it discards a `/messages` page without `end`, and the oldest page had none. No schema check could find that |
+| nheko | It stopped at message 61 of 150: it discards a `/messages` page without `end`, and the oldest page had none. No schema check could find that. With `end` on every page that has events, it reached the create event |
 | Quaternion | Nothing. It asks for profiles without a token, and repeats the request with one |
 | Screenshots | Paging back jumped to the top, because the browser anchored the scroll position to the button. Every assertion had passed |
 
@@ -37,3 +37,6 @@ intervals. Earlier messages are its ancestors and show "at least N". On 12 serve
 
 The first limit counted request bodies only. It had two holes: 64 stalled uploads blocked every send, and unfinished heads of
 32 KiB were not counted at all, which over 16,384 connections is 512 MiB. Heads now count, and each connection may always buffer 2 KiB.
+
+A waiting `/sync` kept its headers and its parsed query. A request now drops both when its handler returns. With 2,000 waiting
+polls of four headers each, the live heap went from 2,144 to 943 bytes a poll (one class histogram each).

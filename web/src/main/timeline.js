@@ -41,7 +41,7 @@ export class Timeline {
       const path = encodePath`/rooms/${this.roomId}/messages?dir=b&limit=${PAGE_SIZE}`;
       const page = await callApi("GET", this.#olderToken ? path + encodePath`&from=${this.#olderToken}` : path);
       this.#history.unshift(...page.chunk.reverse());
-      this.#olderToken = page.end;
+      this.#olderToken = this.#history[0]?.type === "m.room.create" ? undefined : page.end;
     } finally {
       this.#isLoading = false;
     }

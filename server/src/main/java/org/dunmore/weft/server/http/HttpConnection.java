@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -172,9 +174,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void handleRequest(Exchange exchange) {
         Request request = new Request(
-                exchange.head,
+                requireNonNull(exchange.head),
                 exchange.body.toByteArray(),
                 channel.remoteAddress().getAddress());
+        exchange.head = null;
         exchange.request = request;
         awaitingHandler = true;
         if (exchange.refusal != null) {
@@ -287,10 +290,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** A request, from its first byte until its response is written. */
     private static final class Exchange {
-        final HttpRequest head;
         final int headBytes;
         final ByteWriter body = new ByteWriter(0);
         boolean keepAlive;
+
+        /** Replaced by {@code request} when its handler starts. */
+        @Nullable
+        HttpRequest head;
 
         @Nullable
         MatrixException refusal;

@@ -2,6 +2,8 @@ package org.dunmore.weft.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetAddress;
@@ -17,27 +19,36 @@ public final class Request {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final Pattern GZIP_CODING = Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
-    private final HttpRequest head;
-    private final QueryStringDecoder target;
+    private final String method;
+    private final String uri;
+    private final @Nullable String authorization;
+    private final boolean acceptsGzip;
     private final byte[] body;
     private final InetAddress remoteAddress;
+    private @Nullable HttpHeaders headers;
+    private @Nullable QueryStringDecoder decodedUri;
     private Map<String, String> pathParameters = Map.of();
     private Runnable disconnectListener = () -> {};
 
     public Request(HttpRequest head, byte[] body, InetAddress remoteAddress) {
-        this.head = head;
-        this.target = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
+        method = head.method().name();
+        uri = head.uri();
+        headers = head.headers();
+        authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        acceptsGzip = GZIP_CODING
+                .matcher(head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""))
+                .find();
         this.body = body;
         this.remoteAddress = remoteAddress;
     }
 
     public String getMethod() {
-        return head.method().name();
+        return method;
     }
 
     /** Returns the path without the query, still percent-encoded. */
     public String getRawPath() {
-        return target.rawPath();
+        return decodeUri().rawPath();
     }
 
     /** Returns the decoded segment that matched <code>{name}</code> in the route's pattern. */
@@ -60,7 +71,7 @@ public final class Request {
 
     public List<String> getQueryParameters(String name) {
         try {
-            return target.parameters().getOrDefault(name, List.of());
+            return decodeUri().parameters().getOrDefault(name, List.of());
         } catch (IllegalArgumentException e) {
             throw MatrixException.invalidParameter("the query has an invalid percent-encoding");
         }
@@ -88,16 +99,17 @@ public final class Request {
         return value == null ? defaultValue : (int) Math.min(Long.parseLong(value), maxValue);
     }
 
+    /** Call it before the handler returns. */
     public @Nullable String findHeader(String name) {
-        return head.headers().get(name);
+        return requireNonNull(headers, "the handler has returned").get(name);
     }
 
     /** Returns the token of the {@code Authorization} header or of the query parameter {@code access_token}. */
     public String getAccessToken() {
-        String header = findHeader("authorization");
-        String token = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                ? header.substring(BEARER_PREFIX.length())
-                : findQueryParameter("access_token");
+        String token =
+                authorization != null && authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                        ? authorization.substring(BEARER_PREFIX.length())
+                        : findQueryParameter("access_token");
         if (token == null) {
             throw new MatrixException(401, "M_MISSING_TOKEN", "the request has no access token");
         }
@@ -105,8 +117,7 @@ public final class Request {
     }
 
     public boolean acceptsGzip() {
-        String header = findHeader("accept-encoding");
-        return header != null && GZIP_CODING.matcher(header).find();
+        return acceptsGzip;
     }
 
     public byte[] getBody() {
@@ -122,11 +133,25 @@ public final class Request {
         disconnectListener = listener;
     }
 
+    /** Drops what a waiting request does not need. Thousands of long polls would otherwise keep it in the heap. */
+    void releaseHead() {
+        headers = null;
+        decodedUri = null;
+    }
+
     void notifyDisconnected() {
         disconnectListener.run();
     }
 
     void setPathParameters(Map<String, String> parameters) {
         pathParameters = parameters;
+    }
+
+    private QueryStringDecoder decodeUri() {
+        if (decodedUri == null) {
+            decodedUri =
+                    QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
+        }
+        return decodedUri;
     }
 }

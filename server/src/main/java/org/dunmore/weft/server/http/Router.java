@@ -61,6 +61,8 @@ public final class Router {
             return findHandler(request).handle(request).exceptionally(exception -> toResponse(request, exception));
         } catch (RuntimeException e) {
             return CompletableFuture.completedFuture(toResponse(request, e));
+        } finally {
+            request.releaseHead();
         }
     }
 
@@ -76,7 +78,7 @@ public final class Router {
         }
         Map<String, String> parameters = new HashMap<>();
         route.parameterIndexes.forEach((name, index) -> parameters.put(name, decodeSegment(segments[index])));
-        request.setPathParameters(parameters);
+        request.setPathParameters(parameters.isEmpty() ? Map.of() : parameters);
         return route.handler;
     }
 
