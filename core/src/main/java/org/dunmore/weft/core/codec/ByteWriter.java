@@ -97,6 +97,15 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Writes the characters of {@code text}, which must all be ASCII, without a length. */
+    @SuppressWarnings("deprecation") // The only copy out of a string that allocates nothing. It drops each high byte.
+    public ByteWriter writeAscii(String text) {
+        ensureCapacity(text.length());
+        text.getBytes(0, text.length(), buffer, size);
+        size += text.length();
+        return this;
+    }
+
     /** Writes a varint length, then {@code bytes}. */
     public ByteWriter writeSizedBytes(byte[] bytes) {
         return writeVarint(bytes.length).writeBytes(bytes);

@@ -103,14 +103,24 @@ public final class StoredEvent {
         return hasFlag(SIGNED) ? skipLinks().readBytes(Ed25519.SIGNATURE_BYTES) : null;
     }
 
+    /** Returns the sender of {@link #getBody} without decoding the rest. */
+    public String getSender() {
+        return skipToBody().readTrustedString();
+    }
+
     public EventBody getBody() {
-        ByteReader reader = skipLinks();
-        reader.skip(hasFlag(SIGNED) ? Ed25519.SIGNATURE_BYTES : 0);
+        ByteReader reader = skipToBody();
         String sender = reader.readTrustedString();
         String type = reader.readTrustedString();
         String stateKey = isState() ? reader.readTrustedString() : null;
         byte[] content = hasFlag(LARGE_CONTENT) ? log.getLargeContent(position) : reader.readBytes(reader.readVarint());
         return new EventBody(sender, type, stateKey, content);
+    }
+
+    private ByteReader skipToBody() {
+        ByteReader reader = skipLinks();
+        reader.skip(hasFlag(SIGNED) ? Ed25519.SIGNATURE_BYTES : 0);
+        return reader;
     }
 
     private ByteReader skipLinks() {

@@ -133,7 +133,7 @@ public final class AutoSealPolicy {
                 StateEvent ban = serverNames.contains(
                                         room.getOrigin(event).getCertificate().name())
                                 && event.isAccepted()
-                        ? unsealedBansByUser.get(event.getBody().sender())
+                        ? unsealedBansByUser.get(event.getSender())
                         : null;
                 if (ban != null
                         && position > ban.position()

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Base64;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
@@ -25,6 +26,8 @@ final class EventRenderer {
     private static final String ARRIVAL_INDEX = "org.dunmore.weft.arrival_index";
     private static final String CONCURRENT_WITH_BAN = "org.dunmore.weft.concurrent_with_ban";
     private static final String SYNTHETIC = "org.dunmore.weft.synthetic";
+    private static final Base64.Encoder ID_ENCODER = Base64.getUrlEncoder().withoutPadding();
+    private static final int ENVELOPE_BYTES = 256;
     private static final int CREATOR_LEVEL = 100;
     private static final byte[] EMPTY_CONTENT = "{}".getBytes(UTF_8);
     private static final byte[] LEAVE_CONTENT = "{\"membership\":\"leave\"}".getBytes(UTF_8);
@@ -35,11 +38,25 @@ final class EventRenderer {
     private record Content(byte[] json, boolean hasUrl) {}
 
     static RenderedEvent renderEvent(RoomView view, ShownEvent shown, ViewDependencies dependencies) {
+        EventBody body = shown.body();
+        JsonOutput output = new JsonOutput(body.content().length + ENVELOPE_BYTES);
+        boolean hasUrl = writeEvent(view, shown, dependencies, output);
+        return new RenderedEvent(
+                shown.event().getPosition(),
+                body.sender(),
+                body.type(),
+                body.stateKey(),
+                hasUrl,
+                output.getBytes().toByteArray());
+    }
+
+    /** Writes the event as a value of {@code output}, and returns whether its content has a {@code url}. */
+    static boolean writeEvent(RoomView view, ShownEvent shown, ViewDependencies dependencies, JsonOutput output) {
         Room room = view.getRoom();
         StoredEvent event = shown.event();
         EventBody body = shown.body();
         Content content = renderContent(room, shown);
-        JsonOutput output = beginEvent(event.getId(), event.getTimestamp(), body, content.json);
+        beginEvent(event.getId(), event.getTimestamp(), body, content.json, output);
         output.writeNumber(ARRIVAL_INDEX, event.getPosition());
         if (shown.concurrentWithBan()) {
             output.writeBoolean(CONCURRENT_WITH_BAN, true);
@@ -53,12 +70,16 @@ final class EventRenderer {
         StoredEvent redaction = shown.redaction();
         if (redaction != null) {
             ShownEvent cause = view.showAcceptedEvent(redaction.getPosition(), dependencies);
-            JsonOutput causeOutput = beginEvent(
-                    redaction.getId(), redaction.getTimestamp(), cause.body(), renderContent(room, cause).json);
-            output.writeName("redacted_because").writeRaw(endEvent(causeOutput));
+            beginEvent(
+                    redaction.getId(),
+                    redaction.getTimestamp(),
+                    cause.body(),
+                    renderContent(room, cause).json,
+                    output.writeName("redacted_because"));
+            endEvent(output);
         }
-        return new RenderedEvent(
-                event.getPosition(), body.sender(), body.type(), body.stateKey(), content.hasUrl, endEvent(output));
+        endEvent(output);
+        return content.hasUrl;
     }
 
     /** Renders the redaction that tells a client to drop the content of {@code target} because of {@code cause}. */
@@ -98,17 +119,27 @@ final class EventRenderer {
 
     private static RenderedEvent renderSynthetic(String seed, long timestamp, EventBody body) {
         EventId id = EventId.read(new ByteReader(Sha256.hash((SYNTHETIC + seed).getBytes(UTF_8))));
-        JsonOutput output = beginEvent(id, timestamp, body, body.content()).writeBoolean(SYNTHETIC, true);
+        JsonOutput output = new JsonOutput(ENVELOPE_BYTES);
+        beginEvent(id, timestamp, body, body.content(), output);
+        endEvent(output.writeBoolean(SYNTHETIC, true));
         return new RenderedEvent(
-                RenderedEvent.SYNTHETIC, body.sender(), body.type(), body.stateKey(), false, endEvent(output));
+                RenderedEvent.SYNTHETIC,
+                body.sender(),
+                body.type(),
+                body.stateKey(),
+                false,
+                output.getBytes().toByteArray());
     }
 
     /** Writes an event up to the start of its {@code unsigned} object. */
-    private static JsonOutput beginEvent(EventId id, long timestamp, EventBody body, byte[] content) {
-        JsonOutput output = new JsonOutput(content.length + 256).beginObject();
-        output.writeString("event_id", id.toString())
-                .writeString("sender", body.sender())
-                .writeString("type", body.type());
+    private static void beginEvent(EventId id, long timestamp, EventBody body, byte[] content, JsonOutput output) {
+        output.beginObject()
+                .writeName("event_id")
+                .beginValue()
+                .writeAscii("\"$")
+                .writeBytes(ID_ENCODER.encode(id.toBytes()))
+                .writeByte('"');
+        output.writeString("sender", body.sender()).writeString("type", body.type());
         String stateKey = body.stateKey();
         if (stateKey != null) {
             output.writeString("state_key", stateKey);
@@ -117,14 +148,14 @@ final class EventRenderer {
         if (redactedId != null) {
             output.writeString("redacts", redactedId.toString());
         }
-        return output.writeName("content")
+        output.writeName("content")
                 .writeRaw(content)
                 .writeNumber("origin_server_ts", timestamp)
                 .beginObject("unsigned");
     }
 
-    private static byte[] endEvent(JsonOutput output) {
-        return output.endObject().endObject().getBytes().toByteArray();
+    private static void endEvent(JsonOutput output) {
+        output.endObject().endObject();
     }
 
     private static Content renderContent(Room room, ShownEvent shown) {

@@ -19,6 +19,11 @@ final class JsonOutput {
         return bytes;
     }
 
+    void clear() {
+        bytes.clear();
+        needsComma = false;
+    }
+
     JsonOutput beginObject() {
         return begin('{');
     }
@@ -45,11 +50,7 @@ final class JsonOutput {
 
     /** Writes a property name that needs no escaping. */
     JsonOutput writeName(String name) {
-        beginValue()
-                .writeByte('"')
-                .writeBytes(name.getBytes(UTF_8))
-                .writeByte('"')
-                .writeByte(':');
+        beginValue().writeByte('"').writeAscii(name).writeByte('"').writeByte(':');
         needsComma = false;
         return this;
     }
@@ -63,7 +64,7 @@ final class JsonOutput {
     }
 
     JsonOutput writeString(String value) {
-        beginValue().writeByte('"').writeBytes(escapeString(value)).writeByte('"');
+        writeEscaped(value, beginValue().writeByte('"')).writeByte('"');
         return this;
     }
 
@@ -72,11 +73,13 @@ final class JsonOutput {
     }
 
     JsonOutput writeNumber(String name, long value) {
-        return writeName(name).writeRaw(Long.toString(value).getBytes(UTF_8));
+        writeName(name).beginValue().writeAscii(Long.toString(value));
+        return this;
     }
 
     JsonOutput writeBoolean(String name, boolean value) {
-        return writeName(name).writeRaw(Boolean.toString(value).getBytes(UTF_8));
+        writeName(name).beginValue().writeAscii(Boolean.toString(value));
+        return this;
     }
 
     /** Writes {@code json}, which must be one valid value. */
@@ -101,14 +104,14 @@ final class JsonOutput {
         return bytes;
     }
 
-    private static byte[] escapeString(String value) {
+    private static ByteWriter writeEscaped(String value, ByteWriter bytes) {
         byte[] encoded = value.getBytes(UTF_8);
         for (byte unit : encoded) {
             if (unit < ' ' || unit == '"' || unit == '\\') {
-                return JsonStringEncoder.getInstance().quoteAsUTF8(value);
+                return bytes.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(value));
             }
         }
-        return encoded;
+        return bytes.writeBytes(encoded);
     }
 
     private JsonOutput begin(char bracket) {

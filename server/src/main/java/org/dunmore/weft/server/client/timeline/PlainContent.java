@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 
-/** Recognizes the content of nearly every message without building a tree: a small object of strings. */
+/** Recognizes the content of nearly every message without building a tree: a small object of strings and integers. */
 final class PlainContent {
     private static final int MAX_PROPERTIES = 8;
+    private static final int MAX_DIGITS = 15;
     private static final int REFUSED = -1;
     private static final byte[] URL_NAME = "\"url\"".getBytes(UTF_8);
 
@@ -22,7 +23,9 @@ final class PlainContent {
             if (!hasByte(content, nameEnd, ':') || !isNewName(content, nameStarts, count, nameEnd)) {
                 return false;
             }
-            offset = skipString(content, nameEnd + 1, true);
+            offset = hasByte(content, nameEnd + 1, '"')
+                    ? skipString(content, nameEnd + 1, true)
+                    : skipInteger(content, nameEnd + 1);
             if (offset == content.length - 1 && content[offset] == '}') {
                 // Decoding replaces every invalid UTF-8 sequence with U+FFFD.
                 return new String(content, UTF_8).indexOf('\uFFFD') < 0;
@@ -63,6 +66,17 @@ final class PlainContent {
             }
         }
         return REFUSED;
+    }
+
+    /** Returns the offset after the positive integer at {@code startOffset}, or {@link #REFUSED}. */
+    private static int skipInteger(byte[] content, int startOffset) {
+        int offset = startOffset;
+        while (offset < content.length && content[offset] >= '0' && content[offset] <= '9') {
+            offset++;
+        }
+        return offset == startOffset || offset - startOffset > MAX_DIGITS || content[startOffset] == '0'
+                ? REFUSED
+                : offset;
     }
 
     private static boolean hasByte(byte[] content, int offset, char expected) {

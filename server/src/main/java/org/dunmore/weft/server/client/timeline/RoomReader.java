@@ -48,13 +48,6 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
         return !event.type().equals(EventTypes.REDACTION);
     }
 
-    /** Returns a rendered chunk in which no event needs this viewer's transaction ID, or null. */
-    @Nullable
-    WholeChunk findWholeChunk(int chunkNumber) {
-        WholeChunk chunk = services.renderCache().findWholeChunk(view, chunkNumber);
-        return chunk == null || chunk.senders.contains(viewer.userId()) ? null : chunk;
-    }
-
     /** Writes {@code event} as /sync has it. */
     void writeSyncEvent(RenderedEvent event, JsonOutput output) {
         writeProperties(event, output.beginValue().writeByte('{'));

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Retractions;
@@ -23,6 +25,9 @@ final class RoomUpdate {
     private final Room room;
     private final StateUpdate state;
     private final List<RenderedEvent> timeline = new ArrayList<>();
+
+    /** The rest of a page's timeline, in log order. */
+    private final List<WholeChunk> chunks = new ArrayList<>();
 
     /** Events that follow the timeline's range of the log: synthetic redactions, and the user's removal. */
     private final List<RenderedEvent> trailingEvents = new ArrayList<>();
@@ -109,7 +114,9 @@ final class RoomUpdate {
                 readRetractions(since.retractionIndex(), resynchronized ? Integer.MAX_VALUE : startPosition, maxBytes);
         previousBatch = HistoryToken.fromLogPosition(startPosition);
         state.addMissingState(since.state(), startPosition);
-        state.addPage(statePositions, position, timeline);
+        IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
+        chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
+        state.addPage(statePositions, position, shownPositions);
         addLazyMembers(since.state(), startPosition);
         unreadChanged =
                 unread.count() != since.unread().count() || since.unread().equals(UnreadCount.UNKNOWN);
@@ -140,6 +147,13 @@ final class RoomUpdate {
         }
     }
 
+    /** Renders up to {@code maxBytes} of the next page in the background, while the client reads this one. */
+    void prefetchNextPage(int maxBytes) {
+        if (!chunks.isEmpty()) {
+            reader.services().chunkCache().prefetchChunks(reader, cursor.position(), maxBytes);
+        }
+    }
+
     RoomCursor getCursor() {
         return cursor;
     }
@@ -162,6 +176,7 @@ final class RoomUpdate {
         return !isWindow
                 && !unreadChanged
                 && timeline.isEmpty()
+                && chunks.isEmpty()
                 && trailingEvents.isEmpty()
                 && state.getRenderedEvents().isEmpty()
                 && accountData.isEmpty()
@@ -177,11 +192,14 @@ final class RoomUpdate {
                 .writeBoolean("limited", limited)
                 .writeString("prev_batch", previousBatch.toString())
                 .beginArray("events");
-        if (isWindow) {
-            timeline.forEach(event -> reader.writeSyncEvent(event, output));
-        } else {
-            syncOutput.writePage(reader, timeline);
+        int index = 0;
+        for (WholeChunk chunk : chunks) {
+            while (index < timeline.size() && timeline.get(index).position() < chunk.startPosition()) {
+                reader.writeSyncEvent(timeline.get(index++), output);
+            }
+            syncOutput.writeValues(chunk.json());
         }
+        timeline.subList(index, timeline.size()).forEach(event -> reader.writeSyncEvent(event, output));
         trailingEvents.forEach(event -> reader.writeSyncEvent(event, output));
         output.endArray()
                 .endObject()
@@ -213,19 +231,31 @@ final class RoomUpdate {
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
     private boolean addWholeChunk(int position, int maxBytes) {
-        boolean takesAll = reader.access().canSeeAll()
-                && options.timeline().acceptsAllEvents()
-                && options.timeline().acceptsRoom(room.getId())
-                && unread.readPosition() < position;
-        WholeChunk chunk = takesAll ? reader.findWholeChunk(position / RenderCache.CHUNK_LENGTH) : null;
-        if (chunk == null || chunk.json.length > maxBytes) {
+        WholeChunk chunk = takesWholeChunks() && unread.readPosition() < position
+                ? reader.services().chunkCache().findChunk(reader, position, maxBytes)
+                : null;
+        if (chunk == null) {
             return false;
         }
-        statePositions.addAll(chunk.statePositions);
-        unread = new UnreadCount(unread.readPosition(), unread.count() + chunk.messageCount);
-        timeline.addAll(chunk.events);
-        byteCount += chunk.json.length;
+        statePositions.addAll(chunk.statePositions());
+        unread = new UnreadCount(unread.readPosition(), unread.count() + chunk.messageCount());
+        if (chunk.json().inputLength() > 0) {
+            chunks.add(chunk);
+            byteCount += chunk.json().inputLength();
+        }
         return true;
+    }
+
+    private boolean takesWholeChunks() {
+        return reader.access().canSeeAll()
+                && options.timeline().acceptsAllEvents()
+                && options.timeline().acceptsRoom(room.getId());
+    }
+
+    private Set<String> collectSenders() {
+        Set<String> senders = RenderedEvent.collectSenders(timeline);
+        chunks.forEach(chunk -> senders.addAll(chunk.senders()));
+        return senders;
     }
 
     /** Adds synthetic redactions for the events below {@code heldEndPosition}, and returns the next index. */
@@ -252,7 +282,7 @@ final class RoomUpdate {
 
     private void addLazyMembers(RoomCursor.StateCursor since, int endPosition) {
         if (options.state().lazyLoadMembers()) {
-            state.addMembers(() -> RenderedEvent.collectSenders(timeline), endPosition);
+            state.addMembers(this::collectSenders, endPosition);
             if (reader.access().isJoined() && since.frontier() != room.getCurrentFrontier()) {
                 RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(room);
                 state.addMembers(() -> newSummary.getHeroes(reader.viewer()), endPosition);

@@ -109,12 +109,8 @@ final class StateUpdate {
         }
     }
 
-    /** Accounts for the state events of a page that ends at {@code endPosition}, of which the client gets {@code timeline}. */
-    void addPage(IntList statePositions, int endPosition, List<RenderedEvent> timeline) {
-        if (statePositions.isEmpty()) {
-            return;
-        }
-        IntSet shownPositions = collectStatePositions(timeline);
+    /** Accounts for the state events of a page that ends at {@code endPosition}, of which its timeline has {@code shownPositions}. */
+    void addPage(IntList statePositions, int endPosition, IntSet shownPositions) {
         visitStateEvents(statePositions, (event, winner) -> {
             int position = event.getPosition();
             if (winner != null && winner.position() == position) {
@@ -232,7 +228,7 @@ final class StateUpdate {
         }
     }
 
-    private static IntSet collectStatePositions(List<RenderedEvent> events) {
+    static IntSet collectStatePositions(List<RenderedEvent> events) {
         IntSet positions = new IntOpenHashSet(0);
         for (RenderedEvent event : events) {
             if (event.stateKey() != null) {

@@ -110,6 +110,10 @@ final class SyncBatch {
                 && accountData.isEmpty();
     }
 
+    void prefetchNextPages() {
+        joinedRooms.forEach(update -> update.prefetchNextPage(PAGE_BYTES / joinedRooms.size()));
+    }
+
     Response toResponse() {
         SyncOutput syncOutput = new SyncOutput(options.acceptsGzip());
         JsonOutput output = syncOutput.getJson().beginObject();

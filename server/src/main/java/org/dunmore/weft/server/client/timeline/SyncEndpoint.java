@@ -170,6 +170,7 @@ final class SyncEndpoint {
                     || !batch.isEmpty()
                     || (remainingMillis <= 0 && !batch.hasBacklog())) {
                 response.complete(batch.toResponse());
+                batch.prefetchNextPages();
                 return;
             }
             token = batch.getNextToken();

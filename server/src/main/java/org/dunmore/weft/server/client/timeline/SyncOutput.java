@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.List;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -18,25 +17,6 @@ final class SyncOutput {
         return json;
     }
 
-    /** Writes {@code events}, which are in log order. */
-    void writePage(RoomReader reader, List<RenderedEvent> events) {
-        int index = 0;
-        while (index < events.size()) {
-            int chunkNumber = events.get(index).position() / RenderCache.CHUNK_LENGTH;
-            WholeChunk chunk = reader.findWholeChunk(chunkNumber);
-            int endIndex = index + (chunk == null ? 0 : chunk.events.size());
-            if (chunk != null
-                    && endIndex <= events.size()
-                    && events.get(endIndex - 1).position() / RenderCache.CHUNK_LENGTH == chunkNumber) {
-                writeChunk(chunk);
-                index = endIndex;
-            }
-            while (index < events.size() && events.get(index).position() / RenderCache.CHUNK_LENGTH == chunkNumber) {
-                reader.writeSyncEvent(events.get(index++), json);
-            }
-        }
-    }
-
     Response toResponse() {
         if (gzip == null) {
             return Response.json(json.getBytes().toByteArray());
@@ -46,15 +26,16 @@ final class SyncOutput {
         return Response.gzippedJson(gzip.takeOutput());
     }
 
-    private void writeChunk(WholeChunk chunk) {
+    /** Writes array elements that are joined by commas. */
+    void writeValues(DeflatedPart values) {
         if (!compress) {
-            json.writeRaw(chunk.json);
+            json.writeRaw(values.inflateInput());
             return;
         }
         if (gzip == null) {
             gzip = new GzipWriter();
         }
         gzip.drainPart(json.beginValue());
-        gzip.writePart(chunk.json, chunk.json.length, chunk.getDeflated());
+        gzip.writePart(values);
     }
 }

@@ -38,6 +38,7 @@ public final class TimelineApi {
                 remoteInvites,
                 userData,
                 new RenderCache(),
+                new ChunkCache(),
                 new RoomSummaries(),
                 new SyncTokens(context.store(), rooms),
                 new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp));

@@ -17,6 +17,7 @@ record TimelineServices(
         RemoteInvites remoteInvites,
         UserDataSource userData,
         RenderCache renderCache,
+        ChunkCache chunkCache,
         RoomSummaries summaries,
         SyncTokens tokens,
         WorkQueue workQueue) {

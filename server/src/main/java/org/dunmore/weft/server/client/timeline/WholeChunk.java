@@ -2,44 +2,30 @@ package org.dunmore.weft.server.client.timeline;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.core.view.ViewDependencies;
 
-/** A fully rendered chunk of the log, which a page takes and a response sends without a step for each event. */
-final class WholeChunk {
-    /** The shown events, in log order. There is at least one. */
-    final List<RenderedEvent> events;
+/**
+ * A rendered chunk of the log, which a page takes and a response sends without a step for each event.
+ *
+ * @param json the shown events in log order, joined by commas
+ * @param messageCount the number of events that count as unread
+ * @param statePositions the positions of the accepted state events, shown or not
+ */
+record WholeChunk(
+        int startPosition,
+        DeflatedPart json,
+        Set<String> senders,
+        int messageCount,
+        IntList statePositions,
+        IntList shownStatePositions,
+        ViewDependencies dependencies) {
+    /** A sender's string, and its entries in {@code senders} and {@code dependencies}. */
+    private static final int SENDER_BYTES = 112;
 
-    /** The events, joined by commas. */
-    final byte[] json;
-
-    final Set<String> senders = new HashSet<>();
-
-    /** The number of events that count as unread. */
-    final int messageCount;
-
-    /** The positions of the accepted state events, shown or not. */
-    final IntList statePositions;
-
-    private byte @Nullable [] deflated;
-
-    WholeChunk(List<RenderedEvent> events, IntList statePositions) {
-        this.events = events;
-        this.statePositions = statePositions;
-        JsonOutput output = new JsonOutput(RenderedEvent.countBytes(events) + events.size());
-        for (RenderedEvent event : events) {
-            output.writeRaw(event.json());
-            senders.add(event.sender());
-        }
-        json = output.getBytes().toByteArray();
-        messageCount = (int) events.stream()
-                .filter(event -> UnreadCount.isCounted(event.type()))
-                .count();
-    }
+    private static final int OVERHEAD_BYTES = 512;
 
     /** Returns the positions of the accepted state events in a range of the log. */
     static IntList findStatePositions(Room room, int startPosition, int endPosition) {
@@ -56,10 +42,10 @@ final class WholeChunk {
         return event.isState() && event.isAccepted();
     }
 
-    byte[] getDeflated() {
-        if (deflated == null) {
-            deflated = GzipWriter.deflatePart(json, json.length);
-        }
-        return deflated;
+    int estimateRetainedBytes() {
+        return OVERHEAD_BYTES
+                + json.bytes().length
+                + SENDER_BYTES * senders.size()
+                + 2 * Integer.BYTES * statePositions.size();
     }
 }

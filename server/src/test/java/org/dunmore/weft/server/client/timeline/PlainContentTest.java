@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 class PlainContentTest {
     @Test
     void acceptsOnlyWhatTheParserAccepts() {
-        byte[] original = TestServer.toJson("{'a':'\\n\u00e9\\\\','b':'\ud83d\ude00','ab':'','urb':'\\'x'}");
+        byte[] original = TestServer.toJson("{'a':'\\n\u00e9\\\\','b':'\ud83d\ude00','ab':'','n':10,'urb':'\\'x'}");
         byte[] alphabet = "{}\":,\\abul0 \n\u00e9\ud83d\ude00".getBytes(UTF_8);
         Random random = new Random(1);
         int acceptedCount = 0;
