@@ -11,6 +11,7 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -25,6 +26,11 @@ public final class EventTable {
     /** The content field in which a load message carries its scheduled time. */
     static final String SCHEDULED_FIELD = "weft.lab.scheduled_us";
 
+    private static final int HINT_COUNT = 1 << 22;
+
+    /** Includes the event ID, even after a room ID. */
+    private static final int HASHED_BYTES = 128;
+
     /**
      * One rendering of an event.
      *
@@ -35,7 +41,14 @@ public final class EventTable {
      */
     public record Entry(int index, int firstIndex, EventId id, int origin, long scheduledMicros) {}
 
-    private record Span(long fingerprint, int start, int end) {}
+    /** {@code unsignedOffset} counts from the event's start to the content of {@code unsigned}, or is 0. */
+    private record Span(long fingerprint, int start, int unsignedOffset, int end) {}
+
+    /** Lets a copy of an event be recognized without a parser or a lock. The fingerprint verifies it. */
+    private record Hint(long fingerprint, int unsignedOffset, Entry entry) {}
+
+    /** By a hash of an event's first bytes. Threads race on it, which is safe because a hint is immutable. */
+    private final @Nullable Hint[] hints = new Hint[HINT_COUNT];
 
     private final RecordFile file;
     private final Map<String, Integer> serverIndexes;
@@ -48,19 +61,22 @@ public final class EventTable {
         this.serverIndexes = serverIndexes;
     }
 
-    /** Interns the array of events at which {@code parser} stands. {@code json} is the parser's whole input. */
-    public List<Entry> readEvents(JsonParser parser, byte[] json) {
-        List<Span> spans = new ArrayList<>();
-        while (parser.nextToken() == JsonToken.START_OBJECT) {
-            spans.add(readSpan(parser, json));
+    /** Interns the array of events at whose start {@code parser} stands, and moves {@code parser} to its end. */
+    public List<Entry> readEvents(JsonParser parser, ResponseBody body) {
+        if (!parser.isExpectedStartArrayToken()) {
+            throw new IllegalArgumentException("expected an array of events, found " + parser.currentToken());
         }
-        List<Entry> result = new ArrayList<>(spans.size());
-        synchronized (this) {
-            for (Span span : spans) {
-                Entry entry = entriesByFingerprint.get(span.fingerprint);
-                result.add(entry != null ? entry : addEntry(span, json));
-            }
+        Fingerprinter fingerprinter = new Fingerprinter();
+        List<Entry> result = new ArrayList<>();
+        if (body.peekByte() != ']') {
+            do {
+                result.add(readEvent(body, fingerprinter));
+            } while (body.skipComma());
         }
+        if (body.peekByte() != ']') {
+            throw new IllegalArgumentException("expected ',' or ']' after event " + result.size() + " of an array");
+        }
+        parser.nextToken();
         return result;
     }
 
@@ -74,30 +90,59 @@ public final class EventTable {
         return entry == null ? -1 : entry.index;
     }
 
-    private static Span readSpan(JsonParser parser, byte[] json) {
-        CRC32 first = new CRC32();
-        CRC32C second = new CRC32C();
-        int start = getOffsetAfterBrace(parser) - 1;
-        int unhashedStart = start;
-        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            if (parser.nextToken() == JsonToken.START_OBJECT && name.equals("unsigned")) {
-                int length = getOffsetAfterBrace(parser) - unhashedStart;
-                first.update(json, unhashedStart, length);
-                second.update(json, unhashedStart, length);
-                parser.skipChildren();
-                unhashedStart = getOffsetAfterBrace(parser);
-            } else {
-                parser.skipChildren();
+    private Entry readEvent(ResponseBody body, Fingerprinter fingerprinter) {
+        if (body.peekByte() != '{') {
+            throw new IllegalArgumentException("expected an event object at offset " + body.offset);
+        }
+        byte[] json = body.json;
+        int start = body.offset;
+        fingerprinter.addBytes(json, start, Math.min(start + HASHED_BYTES, json.length));
+        int hintIndex = (int) fingerprinter.takeFingerprint() & (HINT_COUNT - 1);
+        Hint hint = hints[hintIndex];
+        int end = hint == null ? -1 : UsualUnsigned.findEventEnd(json, start + hint.unsignedOffset);
+        if (hint != null && end >= 0) {
+            fingerprinter.addBytes(json, start, start + hint.unsignedOffset);
+            fingerprinter.addBytes(json, end - 1, end);
+            if (fingerprinter.takeFingerprint() == hint.fingerprint) {
+                body.offset = end;
+                return hint.entry;
             }
         }
-        int end = getOffsetAfterBrace(parser);
-        first.update(json, unhashedStart, end - unhashedStart);
-        second.update(json, unhashedStart, end - unhashedStart);
-        return new Span(first.getValue() << 32 | second.getValue(), start, end);
+        Span span = parseSpan(json, start, fingerprinter);
+        Entry entry = internEvent(span, json);
+        hints[hintIndex] = new Hint(span.fingerprint, span.unsignedOffset, entry);
+        body.offset = span.end;
+        return entry;
+    }
+
+    private static Span parseSpan(byte[] json, int start, Fingerprinter fingerprinter) {
+        try (JsonParser parser = JsonMapper.shared().createParser(json, start, json.length - start)) {
+            parser.nextToken();
+            int unhashedStart = start;
+            int unsignedOffset = 0;
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                if (parser.nextToken() == JsonToken.START_OBJECT && name.equals("unsigned")) {
+                    unsignedOffset = getOffsetAfterBrace(parser);
+                    fingerprinter.addBytes(json, unhashedStart, start + unsignedOffset);
+                    parser.skipChildren();
+                    unhashedStart = start + getOffsetAfterBrace(parser);
+                } else {
+                    parser.skipChildren();
+                }
+            }
+            int end = start + getOffsetAfterBrace(parser);
+            fingerprinter.addBytes(json, unhashedStart, end);
+            return new Span(fingerprinter.takeFingerprint(), start, unsignedOffset, end);
+        }
     }
 
     private static int getOffsetAfterBrace(JsonParser parser) {
         return (int) parser.currentLocation().getByteOffset();
+    }
+
+    private synchronized Entry internEvent(Span span, byte[] json) {
+        Entry entry = entriesByFingerprint.get(span.fingerprint);
+        return entry != null ? entry : addEntry(span, json);
     }
 
     private Entry addEntry(Span span, byte[] json) {
@@ -123,5 +168,23 @@ public final class EventTable {
         entriesByFingerprint.put(span.fingerprint, entry);
         entriesById.putIfAbsent(id, entry);
         return entry;
+    }
+
+    private static final class Fingerprinter {
+        private final CRC32 first = new CRC32();
+        private final CRC32C second = new CRC32C();
+
+        void addBytes(byte[] json, int start, int end) {
+            first.update(json, start, end - start);
+            second.update(json, start, end - start);
+        }
+
+        /** Returns the fingerprint of the bytes added since the last call. */
+        long takeFingerprint() {
+            long fingerprint = first.getValue() << 32 | second.getValue();
+            first.reset();
+            second.reset();
+            return fingerprint;
+        }
     }
 }

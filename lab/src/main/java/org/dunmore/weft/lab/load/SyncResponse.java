@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The timelines of the joined rooms in a {@code /sync} response. */
 record SyncResponse(String nextBatch, List<Timeline> timelines) {
@@ -15,13 +14,14 @@ record SyncResponse(String nextBatch, List<Timeline> timelines) {
     static SyncResponse parseResponse(byte[] json, EventTable table) {
         String nextBatch = null;
         List<Timeline> timelines = new ArrayList<>();
-        try (JsonParser parser = JsonMapper.shared().createParser(json)) {
+        ResponseBody body = new ResponseBody(json);
+        try (JsonParser parser = body.createParser()) {
             parser.nextToken();
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
                 switch (name) {
                     case "next_batch" -> nextBatch = parser.getString();
-                    case "rooms" -> visitField(parser, "join", () -> readRooms(parser, json, table, timelines));
+                    case "rooms" -> visitField(parser, "join", () -> readRooms(parser, body, table, timelines));
                     default -> parser.skipChildren();
                 }
             }
@@ -29,22 +29,22 @@ record SyncResponse(String nextBatch, List<Timeline> timelines) {
         return new SyncResponse(requireNonNull(nextBatch, "the /sync response has no next_batch"), timelines);
     }
 
-    private static void readRooms(JsonParser parser, byte[] json, EventTable table, List<Timeline> timelines) {
+    private static void readRooms(JsonParser parser, ResponseBody body, EventTable table, List<Timeline> timelines) {
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String roomId = parser.currentName();
             parser.nextToken();
-            visitField(parser, "timeline", () -> timelines.add(readTimeline(roomId, parser, json, table)));
+            visitField(parser, "timeline", () -> timelines.add(readTimeline(roomId, parser, body, table)));
         }
     }
 
-    private static Timeline readTimeline(String roomId, JsonParser parser, byte[] json, EventTable table) {
+    private static Timeline readTimeline(String roomId, JsonParser parser, ResponseBody body, EventTable table) {
         boolean limited = false;
         List<EventTable.Entry> events = List.of();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             switch (name) {
                 case "limited" -> limited = parser.getBooleanValue();
-                case "events" -> events = table.readEvents(parser, json);
+                case "events" -> events = table.readEvents(parser, body);
                 default -> parser.skipChildren();
             }
         }

@@ -18,11 +18,11 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.lab.cluster.ServerEndpoint;
 import org.dunmore.weft.lab.load.EventTable;
 import org.dunmore.weft.lab.load.RecordFile;
+import org.dunmore.weft.lab.load.ResponseBody;
 import org.dunmore.weft.lab.load.Tasks;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Reads summaries, histories, states and exports back from this host's servers into the run record. */
 final class RunAudit {
@@ -126,12 +126,13 @@ final class RunAudit {
             byte[] json =
                     reader.getEarlierMessages(roomId, from, PAGE_EVENT_COUNT).join();
             from = null;
-            try (JsonParser parser = JsonMapper.shared().createParser(json)) {
+            ResponseBody body = new ResponseBody(json);
+            try (JsonParser parser = body.createParser()) {
                 parser.nextToken();
                 for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                     parser.nextToken();
                     switch (name) {
-                        case "chunk" -> events.addAll(table.readEvents(parser, json));
+                        case "chunk" -> events.addAll(table.readEvents(parser, body));
                         case "end" -> from = parser.getValueAsString();
                         default -> parser.skipChildren();
                     }
@@ -145,10 +146,10 @@ final class RunAudit {
     }
 
     private List<EventTable.Entry> readState(MatrixClient reader, String roomId) {
-        byte[] json = reader.getRoomState(roomId).join();
-        try (JsonParser parser = JsonMapper.shared().createParser(json)) {
+        ResponseBody body = new ResponseBody(reader.getRoomState(roomId).join());
+        try (JsonParser parser = body.createParser()) {
             parser.nextToken();
-            return table.readEvents(parser, json);
+            return table.readEvents(parser, body);
         }
     }
 }

@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs a scenario's steps. Every host runs every step, for its own servers, and a barrier follows each. */
 final class StepExecutor {
+    private static final int STOP_ATTACKS_DELAY_MS = 500;
     private static final int MAX_HEAL_JITTER_MS = 1000;
 
     /** Without load no latency is measured, so clients read a fill in batches instead of one request a message. */
@@ -101,7 +102,7 @@ final class StepExecutor {
             JsonNode source = context.scenario().getStepSource(index);
             context.printProgress("step " + index + ": " + source);
             if (index == lastZeroLoadIndex) {
-                writeAttackFile("stop-attacks", "");
+                stopAttacks();
             }
             isConverged = false;
             switch (steps.get(index)) {
@@ -137,6 +138,14 @@ final class StepExecutor {
                     && !clients.traffic.getModeration().banUserOf(firstRoom, hostile.getKey())) {
                 throw new IOException("the first room's creator could not ban a user of server " + hostile.getKey());
             }
+        }
+    }
+
+    /** Waits until the hostile servers have seen the file, so that none releases an event after the final await. */
+    private void stopAttacks() throws IOException {
+        writeAttackFile("stop-attacks", "");
+        if (!context.scenario().population().hostileServers().isEmpty()) {
+            clock.sleepMillis(STOP_ATTACKS_DELAY_MS);
         }
     }
 

@@ -2,11 +2,13 @@ package org.dunmore.weft.lab.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,5 +52,42 @@ class SyncResponseTest {
             assertThat(new String(lines.readAllBytes(), UTF_8).lines())
                     .containsExactly(renderEvent("é}", 1), renderEvent("altered", 1));
         }
+    }
+
+    @Test
+    void detectsEveryAlteredByteOfAKnownEvent(@TempDir Path directory) throws IOException {
+        String event =
+                "{\"event_id\":\"%s\",\"sender\":\"@a:b\",\"content\":{\"body\":\"%s\"},\"unsigned\":{\"%s\":12}}"
+                        .formatted(ID, "[a]".repeat(40), "org.dunmore.weft.arrival_index");
+        try (RecordFile file = new RecordFile(directory, "events")) {
+            EventTable table = new EventTable(file, Map.of());
+            assertThat(readIndexes(table, event + "," + event.replace(":12}", ":345}")))
+                    .containsExactly(0, 0);
+            for (int offset = 0; offset < event.indexOf("\"org.dunmore"); offset++) {
+                assertThat(readIndexes(table, event)).containsExactly(0);
+                String altered = new StringBuilder(event)
+                        .replace(offset, offset + 1, "~")
+                        .toString();
+                List<Integer> indexes = new ArrayList<>();
+                Throwable failure = catchThrowable(() -> indexes.addAll(readIndexes(table, altered)));
+                assertThat(failure != null || indexes.getFirst() > 0)
+                        .as(altered)
+                        .isTrue();
+            }
+            for (String malformed :
+                    List.of(event + ",", event + event, event.replace(":12}", ":012}"), event.replace(":12}", ":}"))) {
+                assertThat(catchThrowable(() -> readIndexes(table, malformed)))
+                        .as(malformed)
+                        .isNotNull();
+            }
+        }
+    }
+
+    private static List<Integer> readIndexes(EventTable table, String events) {
+        String json =
+                "{\"rooms\":{\"join\":{\"!r\":{\"timeline\":{\"events\":[" + events + "]}}}},\"next_batch\":\"n\"}";
+        return SyncResponse.parseResponse(json.getBytes(UTF_8), table).timelines().getFirst().events().stream()
+                .map(EventTable.Entry::index)
+                .toList();
     }
 }
