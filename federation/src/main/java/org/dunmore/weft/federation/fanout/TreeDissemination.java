@@ -136,9 +136,7 @@ public final class TreeDissemination implements Dissemination {
 
     /** Over a short round trip, a second source wastes little even if it is in another site. */
     private static boolean hasLongRoundTrip(Peer peer) {
-        return peer.isFar()
-                && (peer.getLastReachedMillis() == Scheduler.DISTANT_PAST
-                        || peer.getRoundTripMillis() >= Peer.NEAR_ROUND_TRIP_MILLIS);
+        return peer.isFar() && !peer.hasShortRoundTrip();
     }
 
     /** Returns the nearest usable candidates in order of preference, and probes those that could be better. */

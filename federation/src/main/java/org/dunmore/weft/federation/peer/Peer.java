@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What this server knows of another, across connections. */
 public final class Peer {
     /** A peer with a shorter round trip shares this server's local network. */
-    public static final int NEAR_ROUND_TRIP_MILLIS = 20;
+    private static final int NEAR_ROUND_TRIP_MILLIS = 20;
 
     final FairQueue.Account inboundAccount = new FairQueue.Account();
     final FairQueue.Account outboundAccount = new FairQueue.Account();

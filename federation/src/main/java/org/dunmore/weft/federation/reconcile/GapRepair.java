@@ -4,6 +4,7 @@ import java.util.Collection;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 
 /** Decides when announced events are overdue, and from which one peer to fetch them. */
@@ -85,7 +86,7 @@ final class GapRepair {
                 checkOwnStream(link, missingSince, now);
             } else if (!link.isGrafted()
                     && !link.isEager()
-                    && !isDeferred(link, now - missingSince, now)
+                    && !isDeferred(link, now - getDeferralStartMillis(link, missingSince), now)
                     && (best == null || isPreferred(link, best))) {
                 best = link;
             }
@@ -107,6 +108,20 @@ final class GapRepair {
                 link.announcedTips.clear();
             }
         }
+    }
+
+    /**
+     * A transfer over a slow link may outlast {@link #MAX_DEFERRAL_MILLIS}, and all servers of a site then have overdue
+     * tips. A trial by one of them serves all, so those without a lazy link spread theirs by the room's size.
+     */
+    private long getDeferralStartMillis(RoomLink link, long missingSince) {
+        if (link.getPeer().hasShortRoundTrip()) {
+            return missingSince;
+        }
+        long spreadMillis = link.getMode() == LinkMode.NONE
+                ? MAX_DEFERRAL_MILLIS * replica.getMembers().size()
+                : 0;
+        return Math.max(missingSince, link.lastGraftMillis) + spreadMillis * link.jitterPermille / 1000;
     }
 
     private boolean isDeferred(RoomLink link, long missingMillis, long now) {
