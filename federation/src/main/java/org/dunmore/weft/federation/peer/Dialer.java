@@ -48,6 +48,9 @@ public final class Dialer {
     private static final long METERED_SLOW_RETRY_MILLIS = 30_000;
     private static final long SWEEP_INTERVAL_MILLIS = 1000;
 
+    /** The probes that one success over a far link uses up: a pause of eight seconds. */
+    private static final int FAR_SUCCESS_COST = 16;
+
     /** The demands on one peer and its dials in progress. */
     private static final class Target {
         final Peer peer;
@@ -185,6 +188,11 @@ public final class Dialer {
         if (peer.failureCount > 0 && now >= nextSweepMillis) {
             nextSweepMillis = now + SWEEP_INTERVAL_MILLIS;
             demandedTargets.forEach(target -> target.retryAtOnce = target.isUrgent(now));
+        }
+        if (peer.failureCount > 0 && peer.isFar() && !peer.hasShortRoundTrip() && !metered) {
+            // Probes cost nothing while a link is down. Once it is up, those of a whole side could fill it.
+            slowRetryBudget.spend(
+                    now, slowRetryBudget.getAvailableMillis(now) > now + SLOW_RETRY_MILLIS ? 0 : FAR_SUCCESS_COST);
         }
         peer.recordReached(now);
         manager.notifyReachabilityChanged(peer);

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection extends ChannelInboundHandlerAdapter {
     private static final int LENGTH_BYTES = 3;
 
+    // The least bytes and time over which the write rate is measured.
+    private static final int RATE_SAMPLE_BYTES = 64 << 10;
+    private static final long RATE_SAMPLE_NANOS = 250_000_000;
+
     /** Far above what the protocol queues. It bounds TLS's own replies, such as key updates, to a peer that never reads. */
     static final int MAX_QUEUED_BYTES = 8 << 20;
 
@@ -30,6 +34,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final boolean outbound;
     private @Nullable SslHandler sslHandler;
     private long id;
+    private long sampleBytes;
+    private long sampleStartNanos = System.nanoTime();
     private boolean secured;
     private boolean closed;
 
@@ -84,11 +90,22 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = channel.alloc().heapBuffer(LENGTH_BYTES + frameBytes);
         channel.write(buffer.writeMedium(frameBytes).writeBytes(frame)).addListener(result -> {
             if (result.isSuccess()) {
+                recordWritten(frameBytes);
                 listener.onWritten(this, frameBytes);
             } else {
                 fail(result.cause());
             }
         });
+    }
+
+    private void recordWritten(int frameBytes) {
+        sampleBytes += frameBytes;
+        long elapsedNanos = sampleBytes < RATE_SAMPLE_BYTES ? 0 : System.nanoTime() - sampleStartNanos;
+        if (elapsedNanos >= RATE_SAMPLE_NANOS && channel.isOpen()) {
+            TcpOptions.limitUnsentBytes(channel, sampleBytes * 1e9 / elapsedNanos);
+            sampleStartNanos += elapsedNanos;
+            sampleBytes = 0;
+        }
     }
 
     /** Resets the connection without a notification. */

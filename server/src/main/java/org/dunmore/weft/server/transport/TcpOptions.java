@@ -20,8 +20,11 @@ public final class TcpOptions {
     private static final RawUnixChannelOption CONGESTION_CONTROL =
             new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, TCP_CA_NAME_MAX);
 
-    /** Limits what the kernel queues ahead of a live event: 16 KiB take 0.5 s at 256 kbit/s and 13 ms at 10 Mbit/s. */
-    private static final long MAX_UNSENT_BYTES = 16 << 10;
+    /** What the kernel queues ahead of a live event: enough to keep the link full while the event loop imports a pack. */
+    private static final double UNSENT_SECONDS = 0.2;
+
+    private static final long MIN_UNSENT_BYTES = 16 << 10;
+    private static final long MAX_UNSENT_BYTES = 1 << 20;
 
     private TcpOptions() {}
 
@@ -40,8 +43,13 @@ public final class TcpOptions {
     static void configure(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
-        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+        limitUnsentBytes(channel, 0);
         selectBbr(channel);
+    }
+
+    static void limitUnsentBytes(Channel channel, double bytesPerSecond) {
+        long limit = Math.clamp((long) (bytesPerSecond * UNSENT_SECONDS), MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, limit);
     }
 
     /** Returns the kernel's smoothed round-trip time, rounded up. */

@@ -113,7 +113,8 @@ final class HistoryEndpoints {
 
     private static Response renderMessages(RoomReader reader, String start, HistoryScan scan, EventFilter filter) {
         JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
-        if (!scan.isExhausted()) {
+        // nheko discards a page without "end", so only an empty page ends the history.
+        if (!scan.isExhausted() || !scan.getEvents().isEmpty()) {
             output.writeString("end", scan.getCursor().toString());
         }
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
