@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.RoomId;
@@ -91,6 +92,7 @@ public final class JoinFetcher {
         private final long directoryDeadline;
         private int reconnectCount;
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
+        private final Set<Peer> triedPeers = new HashSet<>();
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
         private boolean anyForbidden;
@@ -135,6 +137,7 @@ public final class JoinFetcher {
         private void tryNextCandidate() {
             attemptNumber++;
             if (!candidates.isEmpty()) {
+                triedPeers.add(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (anyForbidden) {
                 finish(new RemoteFailureException(
@@ -170,7 +173,7 @@ public final class JoinFetcher {
                     handleStatus(status);
                 });
                 watchProgress(link, attemptNumber, now);
-                watchEvents(link, attemptNumber);
+                watchEvents(link, attemptNumber, 0);
             } else if (now - startMillis
                     > (peer.isUnreachable()
                             ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
@@ -195,14 +198,15 @@ public final class JoinFetcher {
             }
         }
 
-        private void watchEvents(RoomLink link, int watchedAttempt) {
+        private void watchEvents(RoomLink link, int watchedAttempt, long idleMillis) {
             int length = getRoomLength();
-            context.scheduler().schedule(context.scheduler().getNow() + eventTimeoutMillis, () -> {
+            context.scheduler().schedule(context.scheduler().getNow() + INITIAL_EVENT_TIMEOUT_MILLIS, () -> {
                 if (attemptNumber != watchedAttempt) {
                     return;
                 }
-                if (getRoomLength() > length) {
-                    watchEvents(link, watchedAttempt);
+                long newIdleMillis = getRoomLength() > length ? 0 : idleMillis + INITIAL_EVENT_TIMEOUT_MILLIS;
+                if (newIdleMillis == 0 || (!preferNamedCandidate() && newIdleMillis < eventTimeoutMillis)) {
+                    watchEvents(link, watchedAttempt, newIdleMillis);
                     return;
                 }
                 if (!anyForbidden && eventTimeoutMillis < MAX_EVENT_TIMEOUT_MILLIS) {
@@ -211,6 +215,21 @@ public final class JoinFetcher {
                 }
                 link.endJoinFetch(null);
             });
+        }
+
+        /** Puts first an untried server that a waiting join names. Returns false if there is none. */
+        private boolean preferNamedCandidate() {
+            Optional<Peer> named = requireNonNull(joinsByRoom.get(roomId)).stream()
+                    .flatMap(join -> join.candidateServers.stream())
+                    .filter(name -> !name.equals(context.getServerName()))
+                    .map(peers.getDirectory()::findPeer)
+                    .filter(peer -> peer != null && !triedPeers.contains(peer))
+                    .findFirst();
+            named.ifPresent(peer -> {
+                candidates.remove(peer);
+                candidates.addFirst(peer);
+            });
+            return named.isPresent();
         }
 
         private int getRoomLength() {
