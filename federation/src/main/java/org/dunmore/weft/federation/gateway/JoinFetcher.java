@@ -136,7 +136,9 @@ public final class JoinFetcher {
 
         private void tryNextCandidate() {
             attemptNumber++;
-            if (!candidates.isEmpty()) {
+            if (isJoined(roomId)) {
+                finish(null);
+            } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (anyForbidden) {
@@ -205,7 +207,8 @@ public final class JoinFetcher {
                     return;
                 }
                 long newIdleMillis = getRoomLength() > length ? 0 : idleMillis + INITIAL_EVENT_TIMEOUT_MILLIS;
-                if (newIdleMillis == 0 || (!preferNamedCandidate() && newIdleMillis < eventTimeoutMillis)) {
+                if (newIdleMillis == 0
+                        || (!isJoined(roomId) && !preferNamedCandidate() && newIdleMillis < eventTimeoutMillis)) {
                     watchEvents(link, watchedAttempt, newIdleMillis);
                     return;
                 }
