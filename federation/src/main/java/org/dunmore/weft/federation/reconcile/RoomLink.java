@@ -88,6 +88,7 @@ public final class RoomLink {
     private long lastActiveMillis;
     private boolean needsHeads;
     private boolean awaitsHeads;
+    private boolean proofRequested;
     private Set<ServerKey> doubtedOrigins = Set.of();
     private int fruitlessCount;
     private int duplicateScore;
@@ -221,6 +222,9 @@ public final class RoomLink {
         if (connection == null) {
             return Scheduler.NEVER;
         }
+        if (proofRequested && now >= proofBackoff.getEndMillis()) {
+            sendRoomProof(connection, now);
+        }
         if (sentMode != ownMode) {
             sentMode = ownMode;
             connection.send(new Link(roomId, ownMode));
@@ -237,7 +241,8 @@ public final class RoomLink {
         }
         removalNotice.update(connection);
         wakeOutbound();
-        return Math.min(updateSubscription(connection, now), announceTips(connection, now));
+        long nextMillis = Math.min(updateSubscription(connection, now), announceTips(connection, now));
+        return proofRequested ? Math.min(nextMillis, proofBackoff.getEndMillis()) : nextMillis;
     }
 
     void wakeOutbound() {
@@ -385,7 +390,10 @@ public final class RoomLink {
             case Heads heads -> {
                 return acceptHeads(heads.heads());
             }
-            case UnknownRoom _ -> sendRoomProof(source);
+            case UnknownRoom _ -> {
+                awaitsHeads = false;
+                proofRequested = true;
+            }
             default -> throw new IllegalArgumentException("not a link message: " + message);
         }
         replica.wakeSoon();
@@ -528,11 +536,10 @@ public final class RoomLink {
     }
 
     /** Shows a member that has lost the room an event that it signed there, and then repeats what it has ignored. */
-    private void sendRoomProof(Connection source) {
+    private void sendRoomProof(Connection source, long now) {
         Room room = replica.getRoom();
-        long now = replica.getNow();
-        awaitsHeads = false;
-        if (!replica.getRights().isJoined(peer.getName()) || now < proofBackoff.getEndMillis()) {
+        proofRequested = false;
+        if (!replica.getRights().isJoined(peer.getName())) {
             return;
         }
         proofBackoff.recordFailure(now);
