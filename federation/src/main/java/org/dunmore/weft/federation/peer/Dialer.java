@@ -285,8 +285,9 @@ public final class Dialer {
         scheduler.emit(new Effect.Dial(dial.id, addresses.get(peer.failureCount % addresses.size())));
         // Some dials wait long, in case the path has become slower than the last measurement.
         boolean patient = ++target.dialCount % 8 == 0 || (peer.roundTripMillis < 0 && target.dialCount % 4 == 2);
-        dial.timeoutMillis =
-                Math.max(patient ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, 3L * peer.roundTripMillis);
+        long pathMillis =
+                peer.failureCount > 0 && !patient ? 3L * peer.minRoundTripMillis / 2 : 3L * peer.roundTripMillis;
+        dial.timeoutMillis = Math.max(patient ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, pathMillis);
         failAfter(dial, Phase.CONNECTING, dial.timeoutMillis);
         return dial;
     }
@@ -294,7 +295,12 @@ public final class Dialer {
     private void secureDial(Dial dial) {
         dial.phase = Phase.SECURING;
         scheduler.emit(new Effect.Secure(dial.id));
-        failAfter(dial, Phase.SECURING, HANDSHAKE_TIMEOUT_MILLIS + 4L * dial.target.peer.getRoundTripMillis());
+        // A handshake that is abandoned on a congested link has used the link for nothing, so a far one waits long.
+        Peer peer = dial.target.peer;
+        failAfter(
+                dial,
+                Phase.SECURING,
+                HANDSHAKE_TIMEOUT_MILLIS + (peer.handshakeFailed ? 32L : 12L) * peer.getRoundTripMillis());
     }
 
     private void failAfter(Dial dial, Phase phase, long timeoutMillis) {
