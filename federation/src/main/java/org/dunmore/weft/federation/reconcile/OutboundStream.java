@@ -46,7 +46,7 @@ final class OutboundStream implements Connection.Lane {
     private boolean mayRead;
 
     private int cursor;
-    private int targetCount = MIN_TARGET_COUNT;
+    private int targetCount;
     private byte @Nullable [] pendingPack;
     private int pendingOffset;
     private int pendingBacklogCount;
@@ -62,6 +62,7 @@ final class OutboundStream implements Connection.Lane {
         this.request = request;
         this.holdings = holdings;
         resumePoint = request.resumePoint();
+        targetCount = connection.getPeer().hasShortRoundTrip() ? MAX_TARGET_COUNT : MIN_TARGET_COUNT;
     }
 
     /** Records that the peer holds the positions from {@code startPosition} to the end, and {@code otherPositions}. */
@@ -255,8 +256,9 @@ final class OutboundStream implements Connection.Lane {
         }
         resumePoint = null;
         pendingBacklogCount = cursor < limit && mayRead ? held.countMissing() : 0;
-        int maxCount =
-                connection.getPeer().isFar() ? connection.getWriteRate() / TYPICAL_EVENT_BYTES : MAX_TARGET_COUNT;
+        int maxCount = connection.getPeer().hasShortRoundTrip()
+                ? MAX_TARGET_COUNT
+                : connection.getWriteRate() / TYPICAL_EVENT_BYTES;
         targetCount = Math.clamp(Math.min(4 * targetCount, maxCount), MIN_TARGET_COUNT, MAX_TARGET_COUNT);
     }
 

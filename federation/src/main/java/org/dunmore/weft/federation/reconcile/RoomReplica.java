@@ -130,7 +130,8 @@ public final class RoomReplica {
     }
 
     public boolean isCatchingUp() {
-        return getNow() - getLastBulkMillis() < BUSY_INTERVAL_MILLIS || hasQueuedPacks();
+        return (getNow() - getLastBulkMillis() < BUSY_INTERVAL_MILLIS || hasQueuedPacks())
+                && getPendingEventCount() >= OutboundStream.MIN_TARGET_COUNT;
     }
 
     public int getPendingEventCount() {
