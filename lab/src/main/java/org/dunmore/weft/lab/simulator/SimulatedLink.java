@@ -1,23 +1,17 @@
 package org.dunmore.weft.lab.simulator;
 
 /** One direction of a link: a FIFO queue with a rate, a delay and random loss, shared by all routes over it. */
-public final class SimulatedLink {
+final class SimulatedLink {
     final long bitsPerSecond;
     final long delayMicros;
     final double lossProbability;
 
     private long idleMicros;
-    private long byteCount;
 
     SimulatedLink(long bitsPerSecond, long delayMicros, double lossProbability) {
         this.bitsPerSecond = bitsPerSecond;
         this.delayMicros = delayMicros;
         this.lossProbability = lossProbability;
-    }
-
-    /** Returns the IP bytes that entered the link. */
-    public long getByteCount() {
-        return byteCount;
     }
 
     long getQueueMicros(long nowMicros) {
@@ -26,7 +20,7 @@ public final class SimulatedLink {
 
     /** Queues {@code bytes}, and returns the time until they arrive. */
     long enqueue(long nowMicros, int bytes) {
-        byteCount += bytes;
+
         idleMicros = Math.max(idleMicros, nowMicros) + bytes * 8_000_000L / bitsPerSecond;
         return idleMicros - nowMicros + delayMicros;
     }

@@ -24,8 +24,8 @@ public final class SimulatedNetwork {
         this.random = random;
     }
 
-    /** Routes all traffic between two groups over one shared link, and returns its two directions. */
-    public List<SimulatedLink> addLink(
+    /** Routes all traffic between two groups over one shared link. */
+    public void addLink(
             List<SimulatedServer> first,
             List<SimulatedServer> second,
             long bitsPerSecond,
@@ -35,7 +35,6 @@ public final class SimulatedNetwork {
         SimulatedLink backward = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability);
         selectRoutes(first, second).forEach(route -> route.link = forward);
         selectRoutes(second, first).forEach(route -> route.link = backward);
-        return List.of(forward, backward);
     }
 
     /** Drops all packets between two groups, in addition to earlier cuts. */

@@ -1,0 +1,54 @@
+# The deterministic simulator
+
+## Problem
+
+The federation code had never run under faults, and a run of real servers takes minutes and does not replay. The promises need
+about 100,000 histories, so a history may cost tens of milliseconds.
+
+## Decisions
+
+**A TCP model, not a message queue.** The protocol depends on `onWritten`, `SetReading`, half-open connections and the kernel's
+retransmission backoff. A queue of frames with delays shows none of these. Segments carry about 2 ms of a link's rate instead of one packet,
+and retransmission timers are set only when a segment is lost. My first window grew while a connection was idle, up to 4 MB. That went
+unnoticed until the dissemination comparison saw 900 KB queued on a 1 Mbit/s link.
+
+**Real signatures.** I expected Ed25519 to force a fake provider. It did not: a seed takes about 8,500 steps and 190 events, and 42 ms of
+CPU (16,000 seeds in 679 CPU-seconds). Keys and certificates are shared by all seeds. The burst across the 8,192-event checkpoint is
+drawn rarely, because it signs as many events as 40 other seeds.
+
+**P4 as a rule for pairs.** Servers disagree about who is a member, so "all members are equal" has no fixed meaning while some are down. The
+rule is that a server which regards itself as joined has the tips of every server that it regards as joined and can dial. It is stricter
+than P4: it also demands that a removed server learns of its removal. That part produced most of the first failures, and they were real.
+
+**Each run enables a random subset of the faults and actions.** I did not compare that with enabling all.
+
+## Bugs found
+
+Seeds are those of the generator at the time. The first 1,000 seeds, on direct push, had 36 failures; the first 1,500 on the tree had 23.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 48, 177, 1231 | A removed server believed itself joined for ever: its remover was down, its disk was restored, or resolution dropped its join | `RemovalNotice`: 23 failures in 1,500 became 4 |
+| 3343 | My fix searched only the current state for the cause, which can be another dropped join | Search all unknown state events |
+| 9134, 15075 | A removed server kept its parent's last presence report, and looked for no other member | Withdraw the report |
+| 2330 | At a 600 ms round trip a graft ended as idle (10 s) before its timeout for overdue tips (13 s), so a fork was never found | Overdue tips extend the graft |
+| 3881 | An offer overwrote announced tips, which a silent room never repeats | Keep both |
+| 624 | A relay joined valid packs into one with 125 fork tips. Every receiver refused it, so two colluders split the honest servers for good | The builder keeps the limit |
+| 967, 1963, 4018, 16379 | A source of useless chunks held a join, and the joins behind it | A doubling timeout on events, not bytes |
+| 1094 | An empty disk never got past such a source, and discarding the empty room lost the honest announcements | Discard its progress; ask the peers again |
+| 25322 | A request for a room proof during its backoff was dropped, so a wiped server never got a silent room back | Delay it |
+| 166 and 1% of all | After its removal a server accused members of withholding | No fault in that case |
+| scripted | A restored server forked its chain again after each recovered pack, and peers throttle more than four forks | Stay on the authored branch |
+| scripted | At most 512 KiB of a pack was kept, so a larger one never crossed ten-second contacts | One 7 MiB limit for all rooms |
+
+Seeds 7907 (stored events counted as fork tips) and 15989 (a stream restarted for ever on duplicates) were found independently, and fixed, by the tests
+of hostile servers.
+
+## Checks that I changed
+
+- **Durability before sending** failed on an unsynced write that had survived a crash (2432). Such a write is durable, so the check was wrong.
+- **Unprovable removals** are exempt. With covering signatures a relay often holds the signature for a removal's past only on later events,
+  which the removed server may not read. I rejected three fixes unbuilt: sending those events leaks up to a pack, keeping a signature for each origin at each removal
+  costs 64 bytes and a verification each in the main job, and header-only proofs need a new pack format.
+- **A join that names no honest source** may wait, because a hostile source of garbage looks like a slow link.
+- **An accusation of withholding** counts as false only if the accused regards the accuser as joined. Otherwise it does withhold, rightly.
