@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A complete HTTP request. Accessors throw {@link MatrixException} for a missing or malformed value. */
 public final class Request {
     private static final String BEARER_PREFIX = "Bearer ";
+    private static final Pattern INTEGER = Pattern.compile("[0-9]{1,18}");
     private static final Pattern GZIP_CODING = Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
     private final String method;
@@ -93,7 +94,7 @@ public final class Request {
     /** Returns a non-negative integer parameter, reduced to {@code maxValue} if it is greater. */
     public int getQueryInteger(String name, int defaultValue, int maxValue) {
         String value = findQueryParameter(name);
-        if (value != null && !value.matches("[0-9]{1,18}")) {
+        if (value != null && !INTEGER.matcher(value).matches()) {
             throw MatrixException.invalidParameter("query parameter " + name + " must be a non-negative integer");
         }
         return value == null ? defaultValue : (int) Math.min(Long.parseLong(value), maxValue);

@@ -62,7 +62,7 @@ final class ResponseEncoder {
 
     private static byte[] gzip(byte[] body) {
         ByteArrayOutputStream output = new ByteArrayOutputStream(body.length / 3);
-        try (GZIPOutputStream stream = new GZIPOutputStream(output, 8192) {
+        try (GZIPOutputStream stream = new GZIPOutputStream(output, Math.min(body.length, 8192)) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }

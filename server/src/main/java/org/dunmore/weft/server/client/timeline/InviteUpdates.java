@@ -74,9 +74,11 @@ final class InviteUpdates {
 
     /** Returns the rooms for which the client knows of an invite or knock that is no longer pending. */
     List<RoomId> getEndedRoomIds() {
-        return knownInvites.keySet().stream()
-                .filter(roomId -> !invites.containsKey(roomId))
-                .toList();
+        return knownInvites.isEmpty()
+                ? List.of()
+                : knownInvites.keySet().stream()
+                        .filter(roomId -> !invites.containsKey(roomId))
+                        .toList();
     }
 
     boolean isEmpty() {

@@ -16,7 +16,11 @@ record RenderedEvent(
     static final int SYNTHETIC = -1;
 
     static int countBytes(List<RenderedEvent> events) {
-        return events.stream().mapToInt(event -> event.json.length).sum();
+        int byteCount = 0;
+        for (RenderedEvent event : events) {
+            byteCount += event.json.length;
+        }
+        return byteCount;
     }
 
     static Set<String> collectSenders(List<RenderedEvent> events) {

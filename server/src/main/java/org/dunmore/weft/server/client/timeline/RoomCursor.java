@@ -2,7 +2,10 @@ package org.dunmore.weft.server.client.timeline;
 
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.view.Retractions;
+import org.dunmore.weft.core.view.RoomView;
 
 /**
  * What a client has received of a joined room.
@@ -50,6 +53,23 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
                 .writeVarint(state.resumePosition + 1L)
                 .writeBoolean(state.hasAllMembers);
         writer.writeSignedVarint(unread.readPosition()).writeVarint(unread.count());
+    }
+
+    /** Returns whether the client has all of the room as it is now. The user was then joined, and still is. */
+    boolean isCurrent(RoomView view) {
+        Room room = view.getRoom();
+        return position == room.getLength()
+                && state.roomLength == position
+                && state.frontier == room.getCurrentFrontier()
+                && !hasBacklog(view.getRetractions());
+    }
+
+    /** Returns whether state events or synthetic redactions are still to be sent. */
+    boolean hasBacklog(Retractions retractions) {
+        return state.resumePosition != NONE
+                || state.correctionPosition != NONE
+                || retractionIndex < retractions.getCount()
+                || retractions.isSearchPending();
     }
 
     RoomCursor forgetState() {

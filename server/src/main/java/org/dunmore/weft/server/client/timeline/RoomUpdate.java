@@ -164,12 +164,8 @@ final class RoomUpdate {
 
     /** Returns whether another response would have more for this room, even without a new event. */
     boolean hasBacklog() {
-        Retractions retractions = reader.view().getRetractions();
         return cursor.position() < reader.access().getEndPosition()
-                || cursor.state().resumePosition() != RoomCursor.NONE
-                || cursor.state().correctionPosition() != RoomCursor.NONE
-                || cursor.retractionIndex() < retractions.getCount()
-                || retractions.isSearchPending();
+                || cursor.hasBacklog(reader.view().getRetractions());
     }
 
     boolean isEmpty() {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +31,8 @@ final class SyncBatch {
     private static final int WINDOW_BYTES = 2 << 20;
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final Comparator<Page> BACKLOG_ORDER = Comparator.comparingInt(Page::countBacklog);
 
     private final TimelineServices services;
     private final Viewer viewer;
@@ -75,11 +76,7 @@ final class SyncBatch {
         since = Objects.requireNonNullElse(sinceToken, SyncToken.EMPTY);
         invites = new InviteUpdates(since.invites());
         latestJoinTimestamp = since.latestJoinTimestamp();
-        Set<Room> rooms = new LinkedHashSet<>(services.memberships().getRooms(viewer.userId()));
-        since.cursors()
-                .keySet()
-                .forEach(number -> rooms.add(requireNonNull(services.rooms().findRoom(number))));
-        rooms.stream().filter(room -> options.room().acceptsRoom(room.getId())).forEach(this::planRoom);
+        planRooms();
         readPages();
         readWindows();
         readRemoteInvites();
@@ -111,7 +108,9 @@ final class SyncBatch {
     }
 
     void prefetchNextPages() {
-        joinedRooms.forEach(update -> update.prefetchNextPage(PAGE_BYTES / joinedRooms.size()));
+        for (RoomUpdate update : joinedRooms) {
+            update.prefetchNextPage(PAGE_BYTES / joinedRooms.size());
+        }
     }
 
     Response toResponse() {
@@ -134,7 +133,33 @@ final class SyncBatch {
         return syncOutput.toResponse();
     }
 
+    private void planRooms() {
+        for (Room room : services.memberships().getRooms(viewer.userId())) {
+            if (!since.cursors().containsKey(room.getNumber())) {
+                planRoom(room);
+            }
+        }
+        // A window may have been deferred with latestJoinTimestamp, which then needs the join of every room again.
+        boolean keepsCursors = windows.isEmpty()
+                && !options.fullState()
+                && since.streamPosition() == services.userData().getStreamPosition();
+        for (Map.Entry<Integer, RoomCursor> entry : since.cursors().entrySet()) {
+            Room room = requireNonNull(services.rooms().findRoom(entry.getKey()));
+            if (keepsCursors
+                    && options.room().acceptsRoom(room.getId())
+                    && entry.getValue().isCurrent(services.views().getView(room))) {
+                cursors.put(entry.getKey(), entry.getValue());
+                memberRoomIds.add(room.getId());
+            } else {
+                planRoom(room);
+            }
+        }
+    }
+
     private void planRoom(Room room) {
+        if (!options.room().acceptsRoom(room.getId())) {
+            return;
+        }
         RoomView view = services.views().getView(room);
         ReadAccess access = isInitial
                 ? view.getAccess(viewer.userId())
@@ -170,7 +195,7 @@ final class SyncBatch {
 
     /** Serves the shortest backlogs first, and divides what they leave among the rest. */
     private void readPages() {
-        pages.sort(Comparator.comparingInt(Page::countBacklog));
+        pages.sort(BACKLOG_ORDER);
         int remainingCount = pages.size();
         for (Page page : pages) {
             RoomUpdate update = new RoomUpdate(page.reader, options);
@@ -221,10 +246,11 @@ final class SyncBatch {
                 invites.addRemoteInvite(invite);
             }
         }
-        invites.getEndedRoomIds().stream()
-                .filter(roomId ->
-                        !memberRoomIds.contains(roomId) && options.room().acceptsRoom(roomId))
-                .forEach(this::closeRoom);
+        for (RoomId roomId : invites.getEndedRoomIds()) {
+            if (!memberRoomIds.contains(roomId) && options.room().acceptsRoom(roomId)) {
+                closeRoom(roomId);
+            }
+        }
     }
 
     private void closeRoom(RoomId roomId) {

@@ -3,6 +3,8 @@ package org.dunmore.weft.server.client.timeline;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,8 +30,10 @@ final class SyncEndpoint {
     private final TimelineServices services;
     private final EventLoop eventLoop;
     private final TimeSource time;
+
+    // An empty set stays, one for each local user and room: a new one for each request would be promoted.
     private final Map<String, Set<Poll>> pollsByUser = new HashMap<>();
-    private final Map<Integer, Set<Poll>> pollsByRoomNumber = new HashMap<>();
+    private final Int2ObjectMap<Set<Poll>> pollsByRoomNumber = new Int2ObjectOpenHashMap<>();
     private boolean membershipUpdateQueued;
 
     SyncEndpoint(TimelineServices services, EventLoop eventLoop, TimeSource time) {
@@ -73,13 +77,9 @@ final class SyncEndpoint {
     }
 
     private static void wakePolls(@Nullable Set<Poll> polls) {
-        if (polls != null) {
+        if (polls != null && !polls.isEmpty()) {
             List.copyOf(polls).forEach(Poll::wake);
         }
-    }
-
-    private static <K> void removePoll(Map<K, Set<Poll>> pollsByKey, K key, Poll poll) {
-        pollsByKey.computeIfPresent(key, (_, polls) -> polls.remove(poll) && polls.isEmpty() ? null : polls);
     }
 
     /** One request. It is either in the work queue or registered for its user and rooms. */
@@ -182,11 +182,11 @@ final class SyncEndpoint {
             pollsByUser
                     .computeIfAbsent(viewer.userId(), _ -> new LinkedHashSet<>(2))
                     .add(this);
-            token.cursors()
-                    .keySet()
-                    .forEach(number -> pollsByRoomNumber
-                            .computeIfAbsent(number, _ -> new LinkedHashSet<>())
-                            .add(this));
+            for (int roomNumber : token.cursors().keySet()) {
+                pollsByRoomNumber
+                        .computeIfAbsent(roomNumber, _ -> new LinkedHashSet<>())
+                        .add(this);
+            }
             timer = eventLoop.schedule(this::wake, remainingMillis, TimeUnit.MILLISECONDS);
         }
 
@@ -194,8 +194,10 @@ final class SyncEndpoint {
             if (registered) {
                 registered = false;
                 requireNonNull(timer).cancel(false);
-                removePoll(pollsByUser, viewer.userId(), this);
-                requireNonNull(token).cursors().keySet().forEach(number -> removePoll(pollsByRoomNumber, number, this));
+                requireNonNull(pollsByUser.get(viewer.userId())).remove(this);
+                for (int roomNumber : requireNonNull(token).cursors().keySet()) {
+                    pollsByRoomNumber.get(roomNumber).remove(this);
+                }
             }
         }
     }

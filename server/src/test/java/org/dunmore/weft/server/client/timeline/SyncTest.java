@@ -323,7 +323,7 @@ class SyncTest extends TwoServerRoom {
         assertUnreadCount(client, 3);
         creator.sendTexts(room, "text", 400);
         assertUnreadCount(client, 403);
-        west.userData.readPosition = west.getRoom(room).getLength() - 3;
+        west.userData.setReadPosition(west.getRoom(room).getLength() - 3);
         assertUnreadCount(client, 2);
         alice.sendText(room, "own");
         assertUnreadCount(client, 0);

@@ -19,7 +19,13 @@ final class TestUserData implements UserDataSource {
     /** Global account data. An event's stream position is its index + 1. */
     final List<byte[]> accountData = new ArrayList<>();
 
-    int readPosition = -1;
+    private int readPosition = -1;
+
+    /** A receipt advances the stream, here through an account data event. */
+    void setReadPosition(int position) {
+        readPosition = position;
+        accountData.add(TestServer.toJson("{'type':'m.fully_read','content':{}}"));
+    }
 
     @Override
     public Viewer authenticate(Request request) {
