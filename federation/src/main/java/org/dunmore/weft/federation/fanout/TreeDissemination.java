@@ -230,7 +230,12 @@ public final class TreeDissemination implements Dissemination {
         Peer bridge = bridgeFinder.getBridge();
         for (Peer neighbor : neighbors) {
             if (parent != null && mayConnectLazily(neighbor, now)) {
-                dialer.demand(neighbor, Dialer.Demand.LAZY_CONNECT);
+                // The budget for far handshakes would leave most rooms without a check of their far parent for minutes.
+                boolean prompt = neighbor.isFar()
+                        && neighbor.hasShortRoundTrip()
+                        && !neighbor.isMetered()
+                        && !context.settings().metered();
+                dialer.demand(neighbor, prompt ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
             }
         }
         for (RoomLink link : replica.getLinks()) {
