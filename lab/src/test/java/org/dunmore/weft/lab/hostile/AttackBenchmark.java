@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.hostile;
 
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;
@@ -59,7 +58,6 @@ public final class AttackBenchmark {
                         / 1000,
                 deliveryMillis,
                 addedBytes / (double) FORK_SERVER_COUNT / (1 << 20));
-        Reference.reachabilityFence(fixture);
     }
 
     private static long measureHeapBytes() {

@@ -18,10 +18,7 @@ class MissingParentsTest {
     private static final int SERVER_COUNT = 4;
     private static final int EVENT_COUNT = 10_000;
 
-    /** Suspensions double from 1 s, and the attack lasts 100 s. */
-    private static final int MAX_SUSPENSION_COUNT = 7;
-
-    /** If the attacker is a parent in the tree, each suspension makes its children subscribe to another parent. */
+    /** If the attacker is a parent in the tree, its suspension makes its children subscribe to another parent. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void inventedParentsCauseNoFetchFromAThirdServerAndFewRequestsToTheSender(int attackerIndex) {
@@ -51,7 +48,7 @@ class MissingParentsTest {
         int honestCount = SERVER_COUNT - 1;
         assertThat(senderRequests).hasSizeBetween(honestCount, honestCount * 64);
         assertThat(thirdServerRequests)
-                .hasSizeLessThanOrEqualTo(honestCount * MAX_SUSPENSION_COUNT)
+                .hasSizeLessThanOrEqualTo(2 * honestCount)
                 .allMatch(request -> request instanceof Subscribe subscribe
                         && subscribe.heads().stream().allMatch(head -> victim.hasEvent(fixture.roomId, head.id())));
         assertThat(thirdServerPacks).isEmpty();
