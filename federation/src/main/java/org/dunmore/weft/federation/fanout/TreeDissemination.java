@@ -36,6 +36,9 @@ public final class TreeDissemination implements Dissemination {
     /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
     private static final long SETTLE_MILLIS = 8000;
 
+    /** A working parent is not exchanged for one whose last suspension ended within this time. */
+    private static final long PROBATION_MILLIS = 300_000;
+
     /** In a larger room, a hostile link across a split would cost so much that lazy links follow a heal at once. */
     private static final int LARGE_ROOM_SIZE = 16;
 
@@ -181,11 +184,11 @@ public final class TreeDissemination implements Dissemination {
             searchParent(neighbors, now);
         } else if (!neighbors.isEmpty()
                 && !neighbors.getFirst().equals(parent)
-                && neighbors.getFirst().isConnected()) {
+                && neighbors.getFirst().isConnected()
+                && now - replica.getLink(neighbors.getFirst()).getBudget().getSuspendedUntil() > PROBATION_MILLIS) {
             Peer preferred = neighbors.getFirst();
             boolean quiet = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
-                    && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS
-                    && replica.getLink(preferred).getBudget().getEvidence().isEmpty();
+                    && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
             if ((parent.isFar() && !preferred.isFar())
                     || (quiet && !preferred.isFar())
                     || (quiet && preferred.getDistanceClass() < parent.getDistanceClass())) {
