@@ -16,9 +16,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.federation.fanout.DirectDissemination;
 import org.dunmore.weft.federation.fanout.MemberAudit;
-import org.dunmore.weft.federation.fanout.RelayDissemination;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.gateway.HandOvers;
 import org.dunmore.weft.federation.gateway.HolderCounter;
@@ -85,14 +83,7 @@ public final class Node implements Protocol, RoomGateway {
         peers = new PeerManager(context, new PeerListener());
         handOvers = new HandOvers(context, peers);
         replicator = new Replicator(
-                context,
-                peers,
-                replica -> switch (settings.design()) {
-                    case TREE -> new TreeDissemination(context, peers, replica);
-                    case RELAY -> new RelayDissemination(context, peers, replica);
-                    case DIRECT -> new DirectDissemination(context, peers, replica);
-                },
-                handOvers::startHandOver);
+                context, peers, replica -> new TreeDissemination(context, peers, replica), handOvers::startHandOver);
         requests = new Requests(scheduler, peers);
         holderCounter = new HolderCounter(scheduler, replicator, requests);
         joinFetcher = new JoinFetcher(context, peers, replicator);

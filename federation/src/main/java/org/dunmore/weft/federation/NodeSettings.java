@@ -10,15 +10,4 @@ import java.util.List;
  * @param metered whether peers should avoid this server as a relay and probe it rarely
  * @param seeds the {@code host:port} addresses through which this server learns of the others
  */
-public record NodeSettings(List<String> addresses, String site, boolean metered, List<String> seeds, Design design) {
-    /** The ways to move events among a room's servers. */
-    public enum Design {
-        TREE,
-        RELAY,
-        DIRECT
-    }
-
-    public NodeSettings(List<String> addresses, String site, boolean metered, List<String> seeds) {
-        this(addresses, site, metered, seeds, Design.TREE);
-    }
-}
+public record NodeSettings(List<String> addresses, String site, boolean metered, List<String> seeds) {}

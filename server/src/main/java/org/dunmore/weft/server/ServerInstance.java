@@ -128,12 +128,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         Node node = new Node(
                 setup.identity(),
                 setup.trustRoot(),
-                new NodeSettings(
-                        federation.addresses(),
-                        federation.site(),
-                        federation.metered(),
-                        federation.seeds(),
-                        federation.dissemination()),
+                new NodeSettings(federation.addresses(), federation.site(), federation.metered(), federation.seeds()),
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom());

@@ -106,11 +106,6 @@ public final class PackImport {
         return Resolution.COMPLETE;
     }
 
-    /** Returns the cited event that {@link #resolveReferences} did not find. */
-    public EventId getMissingId() {
-        return ids[resolvedCount];
-    }
-
     /** Recomputes every ID, finds the new events, and checks their chains, senders and signatures. */
     public void verify() {
         for (int index = 0; index < events.length; index++) {

@@ -101,9 +101,6 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
-    public void onOwnEventsDurable(int startPosition, int endPosition) {}
-
-    @Override
     public long getAnnounceIntervalMillis(RoomLink link) {
         boolean far = hasLongRoundTrip(link.getPeer());
         boolean metered = context.settings().metered() || link.getPeer().isMetered();
@@ -119,11 +116,6 @@ public final class TreeDissemination implements Dissemination {
         long delay = (hasLongRoundTrip(link.getPeer()) ? 3000 : 1200)
                 + 6L * link.getPeer().getRoundTripMillis();
         return link.getMode() == LinkMode.NONE ? 5 * delay / 2 : delay;
-    }
-
-    @Override
-    public long getMaxGraftMillis() {
-        return 30_000;
     }
 
     @Override

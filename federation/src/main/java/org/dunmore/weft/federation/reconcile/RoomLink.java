@@ -32,8 +32,6 @@ import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Presence;
-import org.dunmore.weft.federation.wire.Message.Push;
-import org.dunmore.weft.federation.wire.Message.Redirect;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
@@ -56,6 +54,10 @@ public final class RoomLink {
 
     private static final int MAX_FRUITLESS_RESYNCHRONIZATIONS = 3;
     private static final long GRAFT_IDLE_MILLIS = 10_000;
+
+    /** How long a stream that repaired a gap may go on carrying new events. */
+    private static final long MAX_GRAFT_MILLIS = 30_000;
+
     private static final int BUSY_TIP_COUNT = 4;
 
     final AnnouncedTips announcedTips;
@@ -81,7 +83,6 @@ public final class RoomLink {
     private LinkMode peerMode = LinkMode.NONE;
     private @Nullable InboundStream inbound;
     private @Nullable OutboundStream outbound;
-    private @Nullable PushBuffer pushBuffer;
     private @Nullable Consumer<@Nullable Status> joinCallback;
     private String joiningUser = "";
     private boolean grafted;
@@ -135,10 +136,6 @@ public final class RoomLink {
     /** Returns whether this server follows the peer outside the tree, because the tree did not deliver. */
     public boolean isGrafted() {
         return grafted;
-    }
-
-    public boolean isSending() {
-        return outbound != null;
     }
 
     public void setOwnMode(LinkMode mode) {
@@ -203,7 +200,6 @@ public final class RoomLink {
     void resetConnection() {
         closeStreams();
         connection = peer.getConnection();
-        pushBuffer = null;
         grafted = false;
         awaitsHeads = false;
         peerMode = LinkMode.NONE;
@@ -371,16 +367,6 @@ public final class RoomLink {
                 return openOutbound(source, subscribe);
             }
             case Unsubscribe _ -> closeOutbound();
-            case Push push -> {
-                if (pushBuffer == null) {
-                    pushBuffer = new PushBuffer(replica, this, source);
-                }
-                if (!isSuspended()) {
-                    pushBuffer.add(push.pack());
-                }
-                return 0;
-            }
-            case Redirect redirect -> followRedirect(redirect);
             case HeadsRequest _ -> {
                 boolean permitted = replica.getRights().isJoined(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
@@ -417,22 +403,8 @@ public final class RoomLink {
         return 100L * heads.size();
     }
 
-    private void followRedirect(Redirect redirect) {
-        if (grafted) {
-            restartStream();
-            replica.getMembers().stream()
-                    .filter(member -> member.getNameHash() == redirect.serverNameHash() && member.isConnected())
-                    .forEach(member -> replica.getLink(member).graft(replica.getNow()));
-        }
-    }
-
     private long openOutbound(Connection source, Subscribe subscribe) {
         closeOutbound();
-        Peer otherSource = subscribe.follow() ? replica.getDissemination().findOtherSource(this) : null;
-        if (otherSource != null) {
-            source.send(new Redirect(roomId, otherSource.getNameHash()));
-            return 200;
-        }
         Room room = replica.getRoom();
         PeerHoldings holdings = new PeerHoldings(room, subscribe.heads());
         if (room.getLength() == 0 || holdings.hasDiverged()) {
@@ -456,8 +428,7 @@ public final class RoomLink {
 
     private long updateSubscription(Connection current, long now) {
         if (grafted && inbound != null && !inbound.expectsMore() && !inbound.hasWork()) {
-            long maxMillis = replica.getDissemination().getMaxGraftMillis();
-            grafted = now - lastActiveMillis < GRAFT_IDLE_MILLIS && now - lastGraftMillis < maxMillis;
+            grafted = now - lastActiveMillis < GRAFT_IDLE_MILLIS && now - lastGraftMillis < MAX_GRAFT_MILLIS;
         }
         if (isSuspended()) {
             return budget.getSuspendedUntil();

@@ -49,7 +49,6 @@ public final class RoomReplica {
     private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
     private final Set<RoomLink> sendingLinks = new LinkedHashSet<>();
     private final Set<InboundStream> inboundStreams = new LinkedHashSet<>();
-    private final Set<PushBuffer> waitingPushBuffers = new LinkedHashSet<>();
     private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
     private final CompletableFuture<Void> recovery = new CompletableFuture<>();
     private List<Peer> members = List.of();
@@ -192,17 +191,13 @@ public final class RoomReplica {
     /** Passes on what was appended since the last call. Returns false if it put that off for a later call. */
     boolean publishAppended() {
         if (unsyncedPosition >= 0) {
-            int startPosition = unsyncedPosition;
-            int endPosition = room.getLength();
-            syncingPositions.add(startPosition);
+            syncingPositions.add(unsyncedPosition);
             unsyncedPosition = -1;
             scheduler.runAfterSync(() -> {
                 syncingPositions.remove();
                 sendingLinks.forEach(RoomLink::wakeOutbound);
-                dissemination.onOwnEventsDurable(startPosition, endPosition);
             });
         }
-        waitingPushBuffers.removeIf(buffer -> !buffer.retry());
         // In a catch-up, resolving the current state may take at most a fifth of the time.
         if (costSinceRefresh < 4 * lastRefreshCost
                 && hasQueuedPacks()
@@ -250,10 +245,6 @@ public final class RoomReplica {
             connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
         }
         return cost;
-    }
-
-    void awaitParents(PushBuffer buffer) {
-        waitingPushBuffers.add(buffer);
     }
 
     @Nullable

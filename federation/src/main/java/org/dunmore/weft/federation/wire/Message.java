@@ -97,12 +97,6 @@ public sealed interface Message {
         UNKNOWN_ROOM
     }
 
-    /** A pack of the sender's own events, outside any stream. */
-    record Push(RoomId roomId, byte[] pack) implements RoomMessage {}
-
-    /** Answers a {@link Subscribe} from a source without a free upload slot, and names one of its subscribers. */
-    record Redirect(RoomId roomId, long serverNameHash) implements RoomMessage {}
-
     record HeadsRequest(RoomId roomId) implements RoomMessage {}
 
     record Heads(RoomId roomId, List<Head> heads) implements RoomMessage {}

@@ -25,7 +25,6 @@ import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Presence;
-import org.dunmore.weft.federation.wire.Message.Push;
 import org.dunmore.weft.federation.wire.Message.Query;
 import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.dunmore.weft.federation.wire.Message.Response;
@@ -60,7 +59,6 @@ class MessageCodecTest {
             new Subscribe(room, 5, true, "", heads, null),
             new Subscribe(room, 5, false, "@a:b", heads, new ResumePoint(9, 16_000, bytes)),
             new Unsubscribe(room),
-            new Push(room, bytes),
             new HeadsRequest(room),
             new Heads(room, heads),
             new UnknownRoom(room),

@@ -62,14 +62,12 @@ public final class ClusterCommand {
     void bringUp(
             @Mixin Directory directory,
             @Option(names = "--servers", required = true, paramLabel = "N") int serverCount,
-            @Option(names = "--pin", description = "Pin each server to one core.") boolean pinToOneCore,
-            @Option(names = "--dissemination", defaultValue = "", paramLabel = "NAME") String dissemination)
+            @Option(names = "--pin", description = "Pin each server to one core.") boolean pinToOneCore)
             throws IOException {
         ClusterSpec spec = new ClusterSpec();
         spec.serverCount = serverCount;
         spec.seed = new SecureRandom().nextLong();
         spec.pinToOneCore = pinToOneCore;
-        spec.dissemination = dissemination;
         Cluster.launch(spec, directory.path).detach();
         System.out.println(serverCount + " servers are up; see " + directory.path.resolve("cluster.json"));
     }

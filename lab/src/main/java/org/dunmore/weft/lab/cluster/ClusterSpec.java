@@ -40,9 +40,6 @@ public final class ClusterSpec {
     /** Whether each server process is pinned to one core, round robin over the cores of its host. */
     public boolean pinToOneCore;
 
-    /** The servers' {@code federation.dissemination}; empty for their default. */
-    public String dissemination = "";
-
     /** Further JVM options for each server process, such as a profiler. */
     public List<String> jvmOptions = List.of();
 

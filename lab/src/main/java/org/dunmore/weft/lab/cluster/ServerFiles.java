@@ -119,9 +119,6 @@ final class ServerFiles {
                 federation.put("site", site);
             }
         });
-        if (!spec.dissemination.isEmpty()) {
-            federation.put("dissemination", spec.dissemination);
-        }
         config.putObject("client")
                 .put("listen", addresses.client())
                 .put("registration", "open")

@@ -3,7 +3,6 @@ package org.dunmore.weft.lab.scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,9 +28,6 @@ final class BenchmarkCommand implements Callable<Integer> {
             description = "Multiplies the sizes of fills and the rates of loads and links (default: 1).")
     private double scale = 1;
 
-    @Option(names = "--dissemination", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")
-    private NodeSettings.Design design = NodeSettings.Design.TREE;
-
     @Option(
             names = "--interrupt",
             paramLabel = "FAULT",
@@ -55,8 +51,7 @@ final class BenchmarkCommand implements Callable<Integer> {
             scenario = ScenarioParser.parseScenario(
                     ((ObjectNode) scenario.source()).put("seed", seed).toString());
         }
-        SimulatedRun run =
-                new SimulatedRun(scenario, new SimulatedRun.Options(design, scale, interruption, measuresIdle));
+        SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(scale, interruption, measuresIdle));
         if (printsFrames) {
             run.getSimulation().setTraceOutput(System.out::println);
             run.getSimulation().traceFrames();

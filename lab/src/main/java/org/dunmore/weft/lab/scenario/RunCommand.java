@@ -48,9 +48,6 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--pin-cores", description = "Pin each server to one core.")
     private boolean pinCores;
 
-    @Option(names = "--dissemination", paramLabel = "NAME", description = "The servers' federation.dissemination.")
-    private String dissemination = "";
-
     @Option(
             names = "--jvm-option",
             paramLabel = "OPTION",
@@ -131,7 +128,6 @@ final class RunCommand implements Callable<Integer> {
         spec.hosts = hosts;
         spec.hostIndex = Math.max(0, hostIndex);
         spec.pinToOneCore = pinCores;
-        spec.dissemination = dissemination;
         spec.jvmOptions = jvmOptions;
         return scenario;
     }
@@ -150,10 +146,9 @@ final class RunCommand implements Callable<Integer> {
         try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, directory, clock)) {
             group.connectToCoordinator();
             try {
-                String settings = scenario.source() + " " + hosts + " " + dissemination;
+                String settings = scenario.source() + " " + hosts;
                 if (Set.copyOf(group.gatherValues(settings, String.class)).size() > 1) {
-                    throw new IllegalArgumentException(
-                            "the hosts have different scenario files, --hosts or --dissemination");
+                    throw new IllegalArgumentException("the hosts have different scenario files or --hosts");
                 }
                 long startMicros = group.awaitBarrier();
                 try (Cluster cluster = Cluster.launch(spec, directory.resolve("cluster"));

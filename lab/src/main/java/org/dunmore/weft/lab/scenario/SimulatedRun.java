@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.hostile.HostileProtocol;
@@ -54,7 +53,7 @@ final class SimulatedRun {
     }
 
     /** {@code scale} multiplies the sizes of fills, and the rates of loads and links. */
-    record Options(NodeSettings.Design design, double scale, Interruption interruption, boolean measuresIdle) {}
+    record Options(double scale, Interruption interruption, boolean measuresIdle) {}
 
     private record ChainEnd(int server, ServerKey key, int sequence) {}
 
@@ -93,9 +92,7 @@ final class SimulatedRun {
 
     /** Returns the report. It has the field {@code failure} after a timeout. */
     ObjectNode runScenario() {
-        report.put("name", scenario.name())
-                .put("seed", scenario.cluster().seed)
-                .put("design", options.design.toString());
+        report.put("name", scenario.name()).put("seed", scenario.cluster().seed);
         try {
             startServers();
             attacking = true;
@@ -118,7 +115,6 @@ final class SimulatedRun {
     private void startServers() {
         ClusterSpec spec = scenario.cluster();
         simulation.disableEventChecks();
-        simulation.getServers().forEach(server -> server.setDesign(options.design));
         if (spec.labelSites) {
             spec.sites.forEach((site, indexes) -> selectServers(indexes).forEach(server -> server.setSite(site)));
         }

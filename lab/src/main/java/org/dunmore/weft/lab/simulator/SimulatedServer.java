@@ -35,7 +35,6 @@ public final class SimulatedServer {
     private @Nullable Function<ServerProcess, Protocol> protocolWrapper;
     private @Nullable List<SimulatedServer> seeds;
     private String site = "";
-    private NodeSettings.Design design = NodeSettings.Design.TREE;
     private boolean metered;
     private boolean behindNat;
     private boolean powered = true;
@@ -67,10 +66,6 @@ public final class SimulatedServer {
 
     public void setSite(String site) {
         this.site = site;
-    }
-
-    public void setDesign(NodeSettings.Design design) {
-        this.design = design;
     }
 
     public void setMetered(boolean metered) {
@@ -148,8 +143,7 @@ public final class SimulatedServer {
                 behindNat ? List.of() : List.of(getAddress()),
                 site,
                 metered,
-                seedServers.stream().map(SimulatedServer::getAddress).toList(),
-                design);
+                seedServers.stream().map(SimulatedServer::getAddress).toList());
         powered = true;
         process = new ServerProcess(simulation, this, store, settings);
         simulation.checker.watchProcess(process);

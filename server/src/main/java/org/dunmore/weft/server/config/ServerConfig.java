@@ -6,7 +6,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +41,7 @@ public record ServerConfig(
 
     /** The {@code [federation]} table. */
     public record Federation(
-            InetSocketAddress listen,
-            List<String> addresses,
-            List<String> seeds,
-            String site,
-            boolean metered,
-            NodeSettings.Design dissemination) {
+            InetSocketAddress listen, List<String> addresses, List<String> seeds, String site, boolean metered) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8448";
 
         private static Federation read(TomlTable table) {
@@ -64,8 +58,7 @@ public record ServerConfig(
                     addresses,
                     table.getAddresses("seeds"),
                     site,
-                    table.getBoolean("metered", false),
-                    table.getEnum("dissemination", NodeSettings.Design.TREE));
+                    table.getBoolean("metered", false));
         }
     }
 

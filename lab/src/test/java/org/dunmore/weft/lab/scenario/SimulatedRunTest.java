@@ -1,0 +1,49 @@
+package org.dunmore.weft.lab.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+class SimulatedRunTest {
+    @Test
+    void reportsOneCopyAndAtLeastItsTransferTime() {
+        JsonNode await = runScenario(60, SimulatedRun.Interruption.NONE).at("/awaits/0");
+
+        double transferSeconds = await.at("/frame_bytes/PackChunk").asDouble() / 2 * 8 / 500_000;
+        assertThat(await.get("seconds").asDouble()).isGreaterThan(transferSeconds);
+        assertThat(await.get("copies").asDouble()).isBetween(0.6, 1.25);
+        assertThat(await.get("large_transfers").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void convergesAfterAnInterruptedTransfer() {
+        ObjectNode report = runScenario(60, SimulatedRun.Interruption.KILL_FETCHER);
+
+        assertThat(report.has("failure")).isFalse();
+        assertThat(report.at("/awaits/0/interrupted").asString()).matches("s[0-7] after [0-9]+ ms");
+    }
+
+    @Test
+    void reportsATimeout() {
+        assertThat(runScenario(1, SimulatedRun.Interruption.NONE).get("failure").asString())
+                .startsWith("timeout after 1000 ms");
+    }
+
+    private static ObjectNode runScenario(int timeoutSeconds, SimulatedRun.Interruption interruption) {
+        Scenario scenario = ScenarioParser.parseScenario("""
+            {"name": "test", "seed": 1, "servers": 8, "users": 8, "sites": {"west": "0-3", "east": "4-7"},
+             "links": [{"between": ["west", "east"], "rtt_ms": 600, "mbit_s": 0.5}],
+             "rooms": [{"name": "all", "count": 1, "servers": 8, "users": 8, "weight": 1}],
+             "traffic": {"room_zipf": 1, "sender_zipf": 1, "body_bytes": {"median": 55, "p99": 450},
+                         "text": "english", "state_change_percent": 0},
+             "steps": [{"do": "cut", "groups": ["0-3", "4-7"]},
+                       {"do": "fill", "room": "all", "servers": "0-3", "events": 8000},
+                       {"do": "fill", "room": "all", "servers": "4-7", "events": 8000},
+                       {"do": "wait", "seconds": 10}, {"do": "heal"},
+                       {"do": "await_convergence", "timeout_s": %d}]}
+            """.formatted(timeoutSeconds));
+        return new SimulatedRun(scenario, new SimulatedRun.Options(1, interruption, false)).runScenario();
+    }
+}
