@@ -1,8 +1,5 @@
 package org.dunmore.weft.federation.reconcile;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,15 +7,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
-import org.dunmore.weft.core.event.Event;
-import org.dunmore.weft.core.event.EventCodec;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
@@ -34,7 +25,6 @@ import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
-import org.dunmore.weft.federation.wire.Message.RoomProof;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -45,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One room's exchange with one peer: the link's mode, a stream in each direction, and announcements. */
+/** One room's exchange with one peer: the link's mode and a stream in each direction. */
 public final class RoomLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoomLink.class);
 
@@ -58,8 +48,6 @@ public final class RoomLink {
     /** How long a stream that repaired a gap may go on carrying new events. */
     private static final long MAX_GRAFT_MILLIS = 30_000;
 
-    private static final int BUSY_TIP_COUNT = 4;
-
     final AnnouncedTips announcedTips;
     final RemovalNotice removalNotice;
 
@@ -71,15 +59,13 @@ public final class RoomLink {
     private final RoomReplica replica;
     private final RoomId roomId;
     private final Peer peer;
+    private final LinkAdvertiser advertiser;
     private final RoomBudget budget = new RoomBudget();
     private final Backoff restartBackoff = new Backoff(250, 16_000);
-    private final Backoff proofBackoff = new Backoff(500, 60_000);
     private LinkMode ownMode = LinkMode.NONE;
-    private Set<Integer> ownPresence = Set.of();
 
     // The rest belongs to one connection.
     private @Nullable Connection connection;
-    private LinkMode sentMode = LinkMode.NONE;
     private LinkMode peerMode = LinkMode.NONE;
     private @Nullable InboundStream inbound;
     private @Nullable OutboundStream outbound;
@@ -89,15 +75,10 @@ public final class RoomLink {
     private long lastActiveMillis;
     private boolean needsHeads;
     private boolean awaitsHeads;
-    private boolean proofRequested;
     private Set<ServerKey> doubtedOrigins = Set.of();
     private int fruitlessCount;
     private int duplicateScore;
-    private int announcedLength;
-    private boolean announcedAllTips;
-    private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
     private Set<Integer> receivedPresence = Set.of();
-    private Set<Integer> sentPresence = Set.of();
 
     RoomLink(RoomReplica replica, Peer peer, int jitterPermille) {
         this.replica = replica;
@@ -106,6 +87,7 @@ public final class RoomLink {
         roomId = replica.getRoom().getId();
         announcedTips = new AnnouncedTips(replica.getRoom());
         removalNotice = new RemovalNotice(replica, peer.getName());
+        advertiser = new LinkAdvertiser(replica, this);
         connection = peer.getConnection();
     }
 
@@ -149,7 +131,7 @@ public final class RoomLink {
 
     /** Sets the name hashes of the members that this server reaches other than through the peer. */
     public void setPresenceToSend(Set<Integer> memberHashes) {
-        ownPresence = memberHashes;
+        advertiser.setPresence(memberHashes);
     }
 
     /**
@@ -206,7 +188,7 @@ public final class RoomLink {
         receivedPresence = Set.of();
         announcedTips.clear();
         removalNotice.clear();
-        resetSentState();
+        advertiser.reset();
         restartBackoff.reset();
         if (connection == null) {
             endJoinFetch(null);
@@ -218,27 +200,13 @@ public final class RoomLink {
         if (connection == null) {
             return Scheduler.NEVER;
         }
-        if (proofRequested && now >= proofBackoff.getEndMillis()) {
-            sendRoomProof(connection, now);
-        }
-        if (sentMode != ownMode) {
-            sentMode = ownMode;
-            connection.send(new Link(roomId, ownMode));
-        }
-        // A removed peer that kept its last report would not look for a member that can show it the removal.
-        Set<Integer> presence = replica.isMember(peer.getName()) ? ownPresence : Set.of();
-        if (isEager() && !presence.equals(sentPresence)) {
-            sentPresence = presence;
-            connection.send(new Presence(
-                    roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
-        }
+        advertiser.sendRequests(connection, ownMode, now);
         if (getMode() != LinkMode.NONE || inbound != null) {
             connection.markUsed();
         }
         removalNotice.update(connection);
         wakeOutbound();
-        long nextMillis = Math.min(updateSubscription(connection, now), announceTips(connection, now));
-        return proofRequested ? Math.min(nextMillis, proofBackoff.getEndMillis()) : nextMillis;
+        return Math.min(updateSubscription(connection, now), advertiser.sendReports(connection, now));
     }
 
     void wakeOutbound() {
@@ -352,7 +320,12 @@ public final class RoomLink {
     long handleMessage(Connection source, RoomMessage message) {
         Room room = replica.getRoom();
         switch (message) {
-            case Link link -> peerMode = link.mode();
+            case Link link -> {
+                peerMode = link.mode();
+                // Subscribes before the peer's own subscription fills the connection, which in slow start would cost
+                // round trips.
+                updateSubscription(source, replica.getNow());
+            }
             case Announce announce -> {
                 announcedTips.add(announce.tips(), replica.getNow());
                 removalNotice.recordTips(announce.tips());
@@ -378,7 +351,7 @@ public final class RoomLink {
             }
             case UnknownRoom _ -> {
                 awaitsHeads = false;
-                proofRequested = true;
+                advertiser.requestRoomProof();
             }
             default -> throw new IllegalArgumentException("not a link message: " + message);
         }
@@ -480,61 +453,5 @@ public final class RoomLink {
             replica.closeStream(inbound);
             inbound = null;
         }
-    }
-
-    private long announceTips(Connection current, long now) {
-        Room room = replica.getRoom();
-        boolean changed = announcedLength != room.getLength();
-        if ((!changed && announcedAllTips) || !replica.getRights().isJoined(peer.getName())) {
-            return Scheduler.NEVER;
-        }
-        long interval = replica.getDissemination().getAnnounceIntervalMillis(this);
-        if (now - lastAnnounceMillis < interval) {
-            return lastAnnounceMillis + interval;
-        }
-        List<EventId> tips = new ArrayList<>(
-                room.getChains().getTips().stream().map(Branch::getHeadId).toList());
-        // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.
-        int maxCount = changed && lastAnnounceMillis != Scheduler.DISTANT_PAST ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
-        announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
-        if (tips.size() > maxCount) {
-            tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
-        }
-        current.send(new Announce(roomId, tips));
-        announcedLength = room.getLength();
-        lastAnnounceMillis = now;
-        return announcedAllTips ? Scheduler.NEVER : now + interval;
-    }
-
-    /** Shows a member that has lost the room an event that it signed there, and then repeats what it has ignored. */
-    private void sendRoomProof(Connection source, long now) {
-        Room room = replica.getRoom();
-        proofRequested = false;
-        if (!replica.getRights().isJoined(peer.getName())) {
-            return;
-        }
-        proofBackoff.recordFailure(now);
-        for (Origin origin : room.getChains().getOrigins()) {
-            if (origin.getCertificate().name().equals(peer.getName())) {
-                StoredEvent head = room.getEvent(origin.getLatestBranch().getHeadPosition());
-                Event event = room.rebuildEvent(head);
-                source.send(new RoomProof(
-                        roomId,
-                        origin.getCertificate().encoded(),
-                        new EventCodec().encode(event),
-                        event.body().content(),
-                        requireNonNull(head.getSignature())));
-                resetSentState();
-                return;
-            }
-        }
-    }
-
-    private void resetSentState() {
-        sentMode = LinkMode.NONE;
-        sentPresence = Set.of();
-        announcedLength = 0;
-        announcedAllTips = false;
-        lastAnnounceMillis = Scheduler.DISTANT_PAST;
     }
 }
