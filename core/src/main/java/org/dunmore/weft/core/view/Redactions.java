@@ -36,7 +36,7 @@ final class Redactions {
     private final Ancestry ancestry;
     private final Seals seals;
     private final Map<String, Demotion> demotionsByUser = new HashMap<>();
-    private boolean hasRedactions;
+    private final TargetFilter targets = new TargetFilter();
 
     /** The result of {@link #findDemotionPosition} while the event at {@code levelsPosition} was current. */
     private record Demotion(int levelsPosition, int position) {}
@@ -54,10 +54,8 @@ final class Redactions {
         this.room = room;
         this.ancestry = ancestry;
         this.seals = seals;
-        store.scanPrefix(Table.REDACTIONS.createKey(room.getNumber()), (_, _) -> {
-            hasRedactions = true;
-            return false;
-        });
+        byte[] prefix = Table.REDACTIONS.createKey(room.getNumber());
+        store.scanPrefix(prefix, (key, _) -> targets.addTarget(ByteReader.getLong(key, prefix.length)));
     }
 
     /**
@@ -79,13 +77,13 @@ final class Redactions {
             store.put(key, new ByteWriter().writeInt(redaction.getPosition()).toByteArray());
             // A point look-up of this marker costs less than a scan, and nearly every event lacks one.
             store.put(startKey(targetId).toByteArray(), new byte[0]);
-            hasRedactions = true;
+            targets.addTarget(targetId.word0());
         }
     }
 
     /** Returns whether any redaction names {@code target}, in effect or not. */
     boolean isTargeted(StoredEvent target) {
-        return hasRedactions && store.get(startKey(target.getId()).toByteArray()) != null;
+        return targets.mayContain(target) && store.get(startKey(target.getId()).toByteArray()) != null;
     }
 
     /**
