@@ -42,7 +42,8 @@ final class GapGenerator {
 
     private final EventCodec codec = new EventCodec();
     private final RandomGenerator random = new SplittableRandom(1);
-    private final TextGenerator text = new TextGenerator(new Traffic(1, SENDER_ZIPF, 55, 450, Traffic.Text.ENGLISH, 0));
+    private final TextGenerator text =
+            new TextGenerator(new Traffic(1, SENDER_ZIPF, 55, 450, Traffic.Text.ENGLISH, 0, 0));
     private final RoomRegistry rooms = createRegistry("creator.test");
     private final Room room = rooms.createRoom("@creator:creator.test", "{}".getBytes(UTF_8));
     private final List<ServerIdentity> origins;

@@ -47,6 +47,7 @@ public final class EventSender {
     private final SendLedger ledger;
     private final LatencyRecorder latencies;
     private final GapMeter gapMeter;
+    private final Retractions retractions;
     private final AtomicLong transactionCount = new AtomicLong();
     private final Map<String, Long> outcomeCounts = new ConcurrentHashMap<>();
 
@@ -56,7 +57,9 @@ public final class EventSender {
             RecordFile file,
             SendLedger ledger,
             LatencyRecorder latencies,
-            GapMeter gapMeter) {
+            GapMeter gapMeter,
+            Retractions retractions) {
+        this.retractions = retractions;
         this.accounts = accounts;
         this.clock = clock;
         this.file = file;
@@ -95,7 +98,7 @@ public final class EventSender {
             MatrixClient client = accounts.getClient(request.user);
             String roomId = accounts.getRoomId(request.room);
             CompletableFuture<String> response = request.stateKey == null
-                    ? client.sendMessage(roomId, transactionId, request.content)
+                    ? client.sendEvent(roomId, request.type, transactionId, request.content)
                     : client.sendState(roomId, request.type, request.stateKey, request.content);
             response.whenComplete((eventId, failure) -> {
                 try {
@@ -113,11 +116,13 @@ public final class EventSender {
         void handleConfirmation(String eventId) {
             long nowMicros = clock.getMicros();
             if (accounts.getPopulation().isHonest(server)) {
-                ledger.addConfirmation(new SendLedger.Confirmation(
-                        request.room, server, EventId.parse(eventId), sentMicros, nowMicros));
+                if (!retractions.mayBeHidden(accounts.getUserId(request.user), request.type)) {
+                    ledger.addConfirmation(new SendLedger.Confirmation(
+                            request.room, server, EventId.parse(eventId), sentMicros, nowMicros));
+                }
                 gapMeter.recordEvent(
                         request.room,
-                        request.stateKey == null
+                        request.content.has("body")
                                 ? request.content.path("body").asString()
                                 : request.content.toString());
             }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.dunmore.weft.core.event.EventId;
@@ -36,7 +37,7 @@ public final class EventTable {
      *
      * @param index its line in the record
      * @param firstIndex the line of the first rendering with this ID
-     * @param origin the sender's server, or -1 if it is not in the cluster
+     * @param origin the sender's server, or -1 if it is not in the cluster or servers may hide the event
      * @param scheduledMicros 0 unless it is a load message
      */
     public record Entry(int index, int firstIndex, EventId id, int origin, long scheduledMicros) {}
@@ -52,11 +53,14 @@ public final class EventTable {
 
     private final RecordFile file;
     private final Map<String, Integer> serverIndexes;
+    private final BiPredicate<String, String> mayBeHidden;
     private final List<Entry> entries = new ArrayList<>();
     private final Long2ObjectOpenHashMap<Entry> entriesByFingerprint = new Long2ObjectOpenHashMap<>();
     private final Map<EventId, Entry> entriesById = new HashMap<>();
 
-    public EventTable(RecordFile file, Map<String, Integer> serverIndexes) {
+    /** {@code mayBeHidden} takes a sender and an event type. */
+    public EventTable(RecordFile file, Map<String, Integer> serverIndexes, BiPredicate<String, String> mayBeHidden) {
+        this.mayBeHidden = mayBeHidden;
         this.file = file;
         this.serverIndexes = serverIndexes;
     }
@@ -155,13 +159,15 @@ public final class EventTable {
         }
         JsonNode event = JsonMapper.shared().readTree(line);
         EventId id = EventId.parse(event.required("event_id").asString());
-        String serverName = Identifiers.getServerName(event.required("sender").asString());
+        String sender = event.required("sender").asString();
         int firstIndex = findFirstIndex(id);
         Entry entry = new Entry(
                 entries.size(),
                 firstIndex < 0 ? entries.size() : firstIndex,
                 id,
-                serverIndexes.getOrDefault(serverName, -1),
+                mayBeHidden.test(sender, event.path("type").asString(""))
+                        ? -1
+                        : serverIndexes.getOrDefault(Identifiers.getServerName(sender), -1),
                 event.path("content").path(SCHEDULED_FIELD).asLong(0));
         file.writeLine(line);
         entries.add(entry);

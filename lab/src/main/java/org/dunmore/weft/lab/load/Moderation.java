@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.lab.matrix.MatrixClient;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,10 +22,13 @@ public final class Moderation {
     private final EventSender sender;
     private final TextGenerator text;
     private final RunClock clock;
+    private final Retractions retractions;
 
-    private record Change(String type, String stateKey, JsonNode content) {}
+    record Change(String type, @Nullable String stateKey, JsonNode content) {}
 
-    public Moderation(Accounts accounts, EventSender sender, TextGenerator text, RunClock clock) {
+    public Moderation(
+            Accounts accounts, EventSender sender, TextGenerator text, RunClock clock, Retractions retractions) {
+        this.retractions = retractions;
         this.accounts = accounts;
         this.sender = sender;
         this.text = text;
@@ -73,6 +77,10 @@ public final class Moderation {
         }
         if (!isCreator && (!room.moderators().contains(actor) || random.nextInt(10) == 0)) {
             return createMembership(actor, "leave");
+        }
+        Change retraction = retractions.drawRetraction(room, actor, random);
+        if (retraction != null) {
+            return retraction;
         }
         int action = random.nextInt(10);
         if (action < 2 || room.targets().isEmpty()) {

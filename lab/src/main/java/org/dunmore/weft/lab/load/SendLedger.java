@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
 
 /** The events that this host's honest servers confirmed, by origin and room. Thread-safe. */
 public final class SendLedger {
@@ -19,6 +20,12 @@ public final class SendLedger {
     synchronized void addConfirmation(Confirmation confirmation) {
         chains.computeIfAbsent(new Chain(confirmation.room, confirmation.origin), _ -> new ArrayList<>())
                 .add(confirmation);
+    }
+
+    /** Returns the event that {@code origin} confirmed {@code distance} before its latest, or its first, or null. */
+    synchronized @Nullable EventId findRecentEvent(int room, int origin, int distance) {
+        List<Confirmation> chain = chains.get(new Chain(room, origin));
+        return chain == null ? null : chain.get(Math.max(0, chain.size() - 1 - distance)).id;
     }
 
     /** Removes the events of {@code origins}, whose disks no longer prove that any server holds them. */

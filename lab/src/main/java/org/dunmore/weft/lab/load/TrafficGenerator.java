@@ -45,7 +45,13 @@ public final class TrafficGenerator {
     private record ActiveRoom(Population.Room room, int[] senders, WeightedSampler senderRanks, int[] actors) {}
 
     public TrafficGenerator(
-            long seed, Traffic traffic, Accounts accounts, EventSender sender, GapMeter gapMeter, RunClock clock) {
+            long seed,
+            Traffic traffic,
+            Accounts accounts,
+            EventSender sender,
+            GapMeter gapMeter,
+            RunClock clock,
+            Retractions retractions) {
         this.accounts = accounts;
         this.traffic = traffic;
         this.sender = sender;
@@ -53,7 +59,7 @@ public final class TrafficGenerator {
         this.clock = clock;
         seeds = new SplittableRandom(seed).split();
         text = new TextGenerator(traffic);
-        moderation = new Moderation(accounts, sender, text, clock);
+        moderation = new Moderation(accounts, sender, text, clock, retractions);
     }
 
     public Moderation getModeration() {

@@ -80,7 +80,12 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
 
     /** Sends an {@code m.room.message} and returns its event ID. */
     public CompletableFuture<String> sendMessage(String roomId, String transactionId, JsonNode content) {
-        String path = getRoomPath(roomId) + "/send/m.room.message/" + encodeSegment(transactionId);
+        return sendEvent(roomId, "m.room.message", transactionId, content);
+    }
+
+    /** Sends an event without a state key and returns its ID. */
+    public CompletableFuture<String> sendEvent(String roomId, String type, String transactionId, JsonNode content) {
+        String path = getRoomPath(roomId) + "/send/" + type + "/" + encodeSegment(transactionId);
         return requestField(HttpMethod.PUT, path, content, "event_id");
     }
 

@@ -190,7 +190,8 @@ final class ScenarioParser {
 
     private Traffic readTraffic() {
         JsonField traffic = root.getField("traffic")
-                .checkFields("room_zipf", "sender_zipf", "body_bytes", "text", "state_change_percent");
+                .checkFields(
+                        "room_zipf", "sender_zipf", "body_bytes", "text", "state_change_percent", "retraction_percent");
         JsonField bodyBytes = traffic.getField("body_bytes").checkFields("median", "p99");
         int median = bodyBytes.getField("median").getInt(1, TextGenerator.MAX_BODY_BYTES);
         String text = traffic.getField("text").getChoice(listNames(Traffic.Text.values()));
@@ -200,7 +201,8 @@ final class ScenarioParser {
                 median,
                 bodyBytes.getField("p99").getInt(median, TextGenerator.MAX_BODY_BYTES),
                 Traffic.Text.valueOf(text.toUpperCase(Locale.ROOT)),
-                traffic.getField("state_change_percent").getDouble(0, 100));
+                traffic.getField("state_change_percent").getDouble(0, 100),
+                traffic.getField("retraction_percent").getDouble(0, 100, 0));
     }
 
     private Step readStep(JsonField step) {

@@ -18,6 +18,7 @@ import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.load.LatencyRecorder;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.RecordFile;
+import org.dunmore.weft.lab.load.Retractions;
 import org.dunmore.weft.lab.load.RunClock;
 import org.dunmore.weft.lab.load.SendLedger;
 import org.dunmore.weft.lab.load.SyncClients;
@@ -58,15 +59,18 @@ final class ScenarioRun {
         List<List<List<Integer>>> finalGroups;
         try (RecordFile sends = new RecordFile(hostDirectory, "sends");
                 RecordFile events = new RecordFile(hostDirectory, "events")) {
+            SendLedger ledger = new SendLedger();
+            Retractions retractions =
+                    new Retractions(accounts, ledger, scenario.traffic().retractionPercent());
             EventTable table = new EventTable(
                     events,
                     context.cluster().getServers().stream()
-                            .collect(Collectors.toMap(ServerEndpoint::name, ServerEndpoint::index)));
-            SendLedger ledger = new SendLedger();
+                            .collect(Collectors.toMap(ServerEndpoint::name, ServerEndpoint::index)),
+                    retractions::mayBeHidden);
             GapMeter gapMeter = new GapMeter(scenario.population());
-            EventSender sender = new EventSender(accounts, clock, sends, ledger, latencies, gapMeter);
+            EventSender sender = new EventSender(accounts, clock, sends, ledger, latencies, gapMeter, retractions);
             TrafficGenerator traffic = new TrafficGenerator(
-                    scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock);
+                    scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock, retractions);
             SyncClients syncClients = new SyncClients(accounts, table, latencies, clock);
             executor = new StepExecutor(
                     context, new StepExecutor.Clients(traffic, syncClients, ledger, latencies, gapMeter), report);

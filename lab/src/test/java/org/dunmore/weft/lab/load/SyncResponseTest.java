@@ -31,7 +31,7 @@ class SyncResponseTest {
                 {"presence":{"events":[{}]},"rooms":{"leave":{"!x":{}},"join":{"!r":{"state":{"events":[{}]},
                  "timeline":{"events":[%s, %s,%s],"limited":true}},"!empty":{}}},"next_batch":"n"}""".formatted(renderEvent("é}", 1), renderEvent("é}", 2000), renderEvent("altered", 1));
         try (RecordFile file = new RecordFile(directory, "events")) {
-            EventTable table = new EventTable(file, Map.of("b", 5));
+            EventTable table = new EventTable(file, Map.of("b", 5), (_, _) -> false);
             SyncResponse response = SyncResponse.parseResponse(json.getBytes(UTF_8), table);
 
             EventTable.Entry first = new EventTable.Entry(0, 0, ID, 5, 9);
@@ -60,7 +60,7 @@ class SyncResponseTest {
                 "{\"event_id\":\"%s\",\"sender\":\"@a:b\",\"content\":{\"body\":\"%s\"},\"unsigned\":{\"%s\":12}}"
                         .formatted(ID, "[a]".repeat(40), "org.dunmore.weft.arrival_index");
         try (RecordFile file = new RecordFile(directory, "events")) {
-            EventTable table = new EventTable(file, Map.of());
+            EventTable table = new EventTable(file, Map.of(), (_, _) -> false);
             assertThat(readIndexes(table, event + "," + event.replace(":12}", ":345}")))
                     .containsExactly(0, 0);
             for (int offset = 0; offset < event.indexOf("\"org.dunmore"); offset++) {

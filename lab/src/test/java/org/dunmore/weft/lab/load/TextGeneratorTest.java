@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class TextGeneratorTest {
     private static List<String> generateBodies(Traffic.Text text) {
-        TextGenerator generator = new TextGenerator(new Traffic(1, 1, 55, 450, text, 0));
+        TextGenerator generator = new TextGenerator(new Traffic(1, 1, 55, 450, text, 0, 0));
         RandomGenerator random = new SplittableRandom(1);
         return Stream.generate(() -> generator.generateBody(random))
                 .limit(50_000)
