@@ -30,7 +30,7 @@ public final class Commands {
         return output;
     }
 
-    /** Returns the command that runs {@code mainClass} with this JVM's classpath, out of reach of terminal signals. */
+    /** Returns the command that runs {@code mainClass} with this JVM's libraries, out of reach of terminal signals. */
     public static List<String> buildJavaCommand(Class<?> mainClass, String... arguments) {
         return concatenate(
                 List.of(
@@ -39,6 +39,7 @@ public final class Commands {
                         "--enable-native-access=ALL-UNNAMED",
                         "-XX:+UseSerialGC",
                         "-XX:-UsePerfData",
+                        "-Djava.library.path=" + System.getProperty("java.library.path"),
                         "-cp",
                         System.getProperty("java.class.path"),
                         mainClass.getName()),
