@@ -85,7 +85,8 @@ public final class Node implements Protocol, RoomGateway {
         replicator = new Replicator(
                 context, peers, replica -> new TreeDissemination(context, peers, replica), handOvers::startHandOver);
         requests = new Requests(scheduler, peers);
-        holderCounter = new HolderCounter(scheduler, replicator, requests);
+        holderCounter = new HolderCounter(
+                scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
         joinFetcher = new JoinFetcher(context, peers, replicator);
         inviteInbox = new InviteInbox(context);
         outbox = new MembershipOutbox(context, peers);
@@ -116,6 +117,11 @@ public final class Node implements Protocol, RoomGateway {
                                 link.getBudget().getSuspendedUntil() - scheduler.getNow(),
                                 link.getBudget().getEvidence())))
                 .toList();
+    }
+
+    /** Returns false once this server has learned that its own key is revoked or replaced, so that peers refuse it. */
+    public boolean isOwnKeyCurrent() {
+        return peers.getDirectory().isCurrent(context.identity().certificate());
     }
 
     /** Stores a revocation and spreads it. Throws {@link MalformedDataException} unless the root key signed it. */

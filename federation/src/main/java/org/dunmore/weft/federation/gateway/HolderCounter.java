@@ -1,8 +1,12 @@
 package org.dunmore.weft.federation.gateway;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
@@ -15,10 +19,14 @@ import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
+import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the servers that hold an event, by a query that spreads over a room's eager links. */
+/**
+ * Counts the servers that hold an event, by a query that spreads over a room's eager links. The links can form a cycle,
+ * so a response is a set of name hashes, and a server that is reached twice counts once.
+ */
 public final class HolderCounter {
     private static final int TIMEOUT_MILLIS = 6000;
     private static final int HOP_MILLIS = 200;
@@ -27,53 +35,67 @@ public final class HolderCounter {
     private static final int QUERIES_PER_SECOND = 5;
 
     private final Scheduler scheduler;
+    private final long ownNameHash;
     private final Replicator replicator;
     private final Requests requests;
     private final Map<RoomId, TokenBucket> budgets = new HashMap<>();
 
-    public HolderCounter(Scheduler scheduler, Replicator replicator, Requests requests) {
+    public HolderCounter(Scheduler scheduler, Peer self, Replicator replicator, Requests requests) {
         this.scheduler = scheduler;
+        ownNameHash = self.getNameHash();
         this.replicator = replicator;
         this.requests = requests;
     }
 
     public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
-        return countHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, null);
+        return findHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, null)
+                .thenApply(List::size);
     }
 
     public void handleQuery(Connection connection, HoldersQuery query) {
         RoomReplica replica = replicator.findReplica(query.roomId());
         boolean permitted =
                 replica != null && replica.isMember(connection.getPeer().getName());
-        var _ = countHolders(permitted ? replica : null, query.eventId(), query.timeoutMillis(), connection.getPeer())
-                .thenAccept(count -> connection.send(new Response(
-                        query.requestId(), new ByteWriter().writeVarint(count).toByteArray())));
+        var _ = findHolders(permitted ? replica : null, query.eventId(), query.timeoutMillis(), connection.getPeer())
+                .thenAccept(hashes -> connection.send(new Response(
+                        query.requestId(),
+                        new ByteWriter()
+                                .writeList(hashes, (hash, out) -> out.writeLong(hash))
+                                .toByteArray())));
     }
 
-    private CompletableFuture<Integer> countHolders(
+    /** Completes with the name hashes of the members that hold the event, each once. */
+    private CompletableFuture<List<Long>> findHolders(
             @Nullable RoomReplica replica, EventId eventId, int timeoutMillis, @Nullable Peer requester) {
         if (replica == null || replica.getRoom().findPosition(eventId) < 0) {
-            return CompletableFuture.completedFuture(0);
+            return CompletableFuture.completedFuture(List.of());
         }
         RoomId roomId = replica.getRoom().getId();
-        CompletableFuture<Integer> total = CompletableFuture.completedFuture(1);
+        CompletableFuture<List<Long>> holders = CompletableFuture.completedFuture(List.of(ownNameHash));
         if (!budgets.computeIfAbsent(roomId, _ -> new TokenBucket(QUERIES_PER_SECOND, 4 * QUERIES_PER_SECOND))
                 .tryAcquire(scheduler.getNow())) {
-            return total;
+            return holders;
         }
-        int memberCount = replica.getMembers().size() + 1;
         for (RoomLink link : replica.getLinks()) {
             int remainingMillis = timeoutMillis - HOP_MILLIS - link.getPeer().getRoundTripMillis();
             if (link.isEager() && !link.getPeer().equals(requester) && remainingMillis > 0) {
-                CompletableFuture<Integer> subtotal = requests.sendRequest(
+                CompletableFuture<List<Long>> reported = requests.sendRequest(
                                 link.getPeer(),
                                 timeoutMillis,
                                 id -> new HoldersQuery(roomId, id, eventId, remainingMillis))
-                        .thenApply(payload -> new ByteReader(payload).readVarint(memberCount, "holder count"))
-                        .exceptionally(_ -> 0);
-                total = total.thenCombine(subtotal, (a, b) -> Math.min(memberCount, a + b));
+                        .thenApply(payload -> new ByteReader(payload)
+                                .readList(Presence.MAX_MEMBERS, "holder count", ByteReader::readLong))
+                        .exceptionally(_ -> List.of());
+                holders = holders.thenCombine(reported, (known, added) -> mergeHolders(replica, known, added));
             }
         }
-        return total;
+        return holders;
+    }
+
+    private static List<Long> mergeHolders(RoomReplica replica, List<Long> knownHashes, List<Long> reportedHashes) {
+        Set<Long> reported = new HashSet<>(reportedHashes);
+        Stream<Long> reportedMembers =
+                replica.getMembers().stream().map(Peer::getNameHash).filter(reported::contains);
+        return Stream.concat(knownHashes.stream(), reportedMembers).distinct().toList();
     }
 }

@@ -105,10 +105,18 @@ public final class Directory {
     }
 
     /** Returns whether {@code certificate} is neither revoked nor replaced by a later generation. */
-    boolean isCurrent(ServerCertificate certificate) {
+    public boolean isCurrent(ServerCertificate certificate) {
         Descriptor descriptor = getPeer(certificate.name()).descriptor;
         return !revokedKeys.contains(certificate.key())
                 && (descriptor == null || descriptor.certificate().generation() <= certificate.generation());
+    }
+
+    /** Returns the revocation or the later descriptor that invalidates {@code certificate}, which is not current. */
+    byte[] getInvalidatingRecord(ServerCertificate certificate) {
+        return requireNonNull(
+                revokedKeys.contains(certificate.key())
+                        ? context.store().get(createRevocationKey(certificate.key()))
+                        : records.get(requireNonNull(descriptorEntries.get(certificate.name())).hash));
     }
 
     long getDigest() {
@@ -220,17 +228,15 @@ public final class Directory {
             throw new MalformedDataException("revocation is not signed by the federation's root key");
         }
         if (revokedKeys.add(revocation.key())) {
-            context.store()
-                    .put(
-                            Table.REVOCATIONS
-                                    .startKey()
-                                    .writeBytes(revocation.key().toBytes())
-                                    .toByteArray(),
-                            record);
+            context.store().put(createRevocationKey(revocation.key()), record);
             indexRecord(record);
             listener.onKeyRevoked(revocation.key());
             listener.forwardRecord(record);
         }
+    }
+
+    private static byte[] createRevocationKey(ServerKey key) {
+        return Table.REVOCATIONS.startKey().writeBytes(key.toBytes()).toByteArray();
     }
 
     private void storeDescriptor(Descriptor descriptor, byte[] record) {

@@ -32,6 +32,9 @@ public final class PeerManager {
     private static final long SLICE_BUDGET = 2000;
     private static final long FORWARD_DELAY_MILLIS = 200;
 
+    /** Closing resets a connection and discards its unread messages, so the refused server gets this time to read. */
+    private static final long REFUSAL_DELAY_MILLIS = 200;
+
     // A heartbeat is about 200 bytes. One a second from each side is 3.2 kbit/s; if metered, 55 bit/s.
     private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
     private static final long METERED_HEARTBEAT_INTERVAL_MILLIS = 30_000;
@@ -250,8 +253,14 @@ public final class PeerManager {
         long now = scheduler.getNow();
         Peer peer = directory.getPeer(certificate.name());
         Connection existing = peer.connection;
+        if (!directory.isCurrent(certificate)) {
+            // Without the record, that server could not tell its operator why every peer refuses it.
+            DirectoryRecords cause = new DirectoryRecords(List.of(directory.getInvalidatingRecord(certificate)));
+            scheduler.emit(new Effect.Send(connectionId, MessageCodec.encode(cause)));
+            scheduler.schedule(now + REFUSAL_DELAY_MILLIS, () -> scheduler.emit(new Effect.Close(connectionId)));
+            return;
+        }
         if (peer.getName().equals(context.getServerName())
-                || !directory.isCurrent(certificate)
                 || peer.protocolFaults.getEndMillis() > now
                 || (existing != null && winsSimultaneousOpen(existing, outbound))) {
             scheduler.emit(new Effect.Close(connectionId));

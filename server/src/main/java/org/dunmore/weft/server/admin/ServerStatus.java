@@ -20,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record ServerStatus(
         String serverName,
         int generation,
+        boolean keyCurrent,
         long time,
         @Nullable Long clockOffsetMs,
         boolean storageAvailable,
@@ -44,6 +45,7 @@ public record ServerStatus(
         return new ServerStatus(
                 context.server().serverName(),
                 context.setup().identity().certificate().generation(),
+                node.isOwnKeyCurrent(),
                 context.server().time().getWallMillis(),
                 clock.estimateOffsetMillis(),
                 context.committer().isStorageAvailable(),

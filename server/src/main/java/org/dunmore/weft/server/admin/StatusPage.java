@@ -44,7 +44,7 @@ final class StatusPage {
                 status.serverName(),
                 Html.format(
                         """
-                <p>Clock: {}. Key generation {}. {}</p>
+                <p>Clock: {}. Key generation {}{}. {}</p>
                 <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
@@ -52,6 +52,10 @@ final class StatusPage {
                 """,
                         Html.formatTime(status.time()),
                         status.generation(),
+                        status.keyCurrent()
+                                ? ""
+                                : Html.format(
+                                        " <span class=bad>is revoked or replaced, so peers refuse this server</span>"),
                         disk,
                         status.rooms().size(),
                         status.rooms().size() > MAX_ROOM_ROWS

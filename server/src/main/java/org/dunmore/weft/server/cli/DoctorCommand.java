@@ -62,6 +62,13 @@ final class DoctorCommand implements Callable<Integer> {
             if (!status.serverName().equals(certificate.name()) || status.generation() != certificate.generation()) {
                 report(Level.WARNING, "certificate", "the running server uses another certificate; restart it");
             }
+            if (!status.keyCurrent()) {
+                report(
+                        Level.ERROR,
+                        "certificate",
+                        "the key of generation " + status.generation()
+                                + " is revoked or replaced, so peers refuse this server; create a new one with \"weft key request\"");
+            }
             checkDisk(status);
             checkClock(status.clockOffsetMs());
             checkPeers(status, config.federation().seeds());

@@ -57,7 +57,12 @@ class KeyCommandsTest extends FederationFixture {
         runOn("north", "key", "announce-revocation", revocation);
         waitUntil(() -> runOn("north", "doctor").contains("no connection"));
         TrainingRun.sendMessages(alice, roomId, 1);
-        Thread.sleep(1500);
+        waitUntil(() -> !federation
+                .createAdminClient("south")
+                .get("/status")
+                .get("key_current")
+                .booleanValue());
+        assertThatThrownBy(() -> runOn("south", "doctor")).hasMessageContaining("generation 1 is revoked or replaced");
         assertThat(getSummary("south")).isNotEqualTo(getSummary("north"));
 
         runCommand("key", "request", "south", "--output", directory.resolve("south/next"));
@@ -73,6 +78,7 @@ class KeyCommandsTest extends FederationFixture {
         federation.startServer("south");
         TrainingRun.sendMessages(bob, roomId, 3);
         awaitEqualRooms();
+        assertThat(runOn("south", "doctor")).contains("generation 2").doesNotContain("revoked");
     }
 
     @Test
