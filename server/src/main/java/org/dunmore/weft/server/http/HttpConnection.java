@@ -106,7 +106,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        server.connections.remove(this);
         reserveBytes(-bufferedBytes);
         Request request = exchanges.isEmpty() ? null : exchanges.getFirst().request;
         exchanges.clear();

@@ -12,9 +12,15 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,11 +39,12 @@ public final class HttpServer {
     final Router router;
     final CommitGate commitGate;
     final HttpLimits limits;
-    final Set<HttpConnection> connections = new LinkedHashSet<>();
     long bufferedRequestBytes;
     long bufferedResponseBytes;
 
     private final EventLoop eventLoop;
+    private final Map<InetAddress, SequencedSet<HttpConnection>> connectionsByAddress = new HashMap<>();
+    private int connectionCount;
     private @Nullable Channel listener;
 
     public HttpServer(EventLoop eventLoop, CommitGate commitGate, Router router, HttpLimits limits) {
@@ -84,16 +91,17 @@ public final class HttpServer {
         if (listener != null) {
             var _ = listener.close();
         }
-        List.copyOf(connections).forEach(HttpConnection::close);
+        listConnections().forEach(HttpConnection::close);
     }
 
     /** Returns the number of open connections. Call it on the event loop. */
     public int getConnectionCount() {
-        return connections.size();
+        return connectionCount;
     }
 
     private void acceptConnection(SocketChannel channel, @Nullable SslContext tls) {
-        if (connections.size() >= limits.maxConnections()) {
+        InetAddress address = channel.remoteAddress().getAddress();
+        if (connectionCount >= limits.maxConnections() && !evictConnection(address)) {
             var _ = channel.close();
             return;
         }
@@ -104,14 +112,45 @@ public final class HttpServer {
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES);
         HttpConnection connection = new HttpConnection(this, channel);
-        connections.add(connection);
+        connectionsByAddress
+                .computeIfAbsent(address, _ -> new LinkedHashSet<>())
+                .add(connection);
+        connectionCount++;
+        channel.closeFuture().addListener(_ -> removeConnection(address, connection));
         channel.pipeline().addLast(connection.createInputCounter(), new HttpServerCodec(decoderConfig), connection);
+    }
+
+    /**
+     * Closes the oldest connection of the address that has the most, if {@code newAddress} then still has no more than
+     * it. A fixed limit for each address would instead restrict the many clients behind one NAT or reverse proxy.
+     */
+    private boolean evictConnection(InetAddress newAddress) {
+        SequencedSet<HttpConnection> largest =
+                Collections.max(connectionsByAddress.values(), Comparator.comparingInt(Set::size));
+        Set<HttpConnection> own = connectionsByAddress.get(newAddress);
+        if ((own == null ? 0 : own.size()) + 1 >= largest.size()) {
+            return false;
+        }
+        largest.getFirst().close();
+        return true;
+    }
+
+    private void removeConnection(InetAddress address, HttpConnection connection) {
+        connectionCount--;
+        connectionsByAddress.computeIfPresent(address, (_, connections) -> {
+            connections.remove(connection);
+            return connections.isEmpty() ? null : connections;
+        });
+    }
+
+    private List<HttpConnection> listConnections() {
+        return connectionsByAddress.values().stream().flatMap(Set::stream).toList();
     }
 
     private void scheduleTimeoutChecks(Channel boundListener) {
         long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
         ScheduledFuture<?> checks = eventLoop.scheduleWithFixedDelay(
-                () -> List.copyOf(connections).forEach(HttpConnection::closeIfTimedOut),
+                () -> listConnections().forEach(HttpConnection::closeIfTimedOut),
                 intervalMillis,
                 intervalMillis,
                 TimeUnit.MILLISECONDS);

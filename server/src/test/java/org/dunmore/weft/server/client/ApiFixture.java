@@ -45,6 +45,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     /** Added to the timestamps of authored events. */
     long eventClockOffsetMillis;
 
+    InetAddress clientAddress = InetAddress.getLoopbackAddress();
     boolean storageAvailable = true;
     RoomRegistry rooms;
     ClientApi api;
@@ -164,7 +165,7 @@ final class ApiFixture implements TimeSource, CommitGate {
             if (accessToken != null) {
                 head.headers().add("authorization", "Bearer " + accessToken);
             }
-            return submitToLoop(() -> api.getRouter().route(new Request(head, body, InetAddress.getLoopbackAddress())))
+            return submitToLoop(() -> api.getRouter().route(new Request(head, body, clientAddress)))
                     .thenApply(response -> new Reply(response.status(), Json.MAPPER.readTree(response.body())));
         }
 

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ServerConfig;
@@ -102,6 +103,21 @@ class LoginTest {
         server.nowMillis += refusal.body().get("retry_after_ms").longValue();
         server.logIn("amal", PASSWORD).assertOk();
         server.logIn("amal", PASSWORD).assertOk();
+    }
+
+    @Test
+    void failedLoginsDelayOtherAddressesOnlyIfTenAddressesFail() {
+        server.restart(ServerConfig.Registration.CLOSED, true);
+        for (int addressIndex = 1; addressIndex <= 10; addressIndex++) {
+            server.clientAddress = InetAddress.ofLiteral("192.0.2." + addressIndex);
+            server.logIn("amal", PASSWORD).assertOk();
+            for (int attempt = 0; attempt < 10; attempt++) {
+                server.logIn("amal", "wrong").assertError(403, "M_FORBIDDEN");
+            }
+            server.logIn("amal", "wrong").assertError(429, "M_LIMIT_EXCEEDED");
+        }
+        server.clientAddress = InetAddress.ofLiteral("192.0.2.11");
+        server.logIn("amal", "wrong").assertError(429, "M_LIMIT_EXCEEDED");
     }
 
     private User logIn() {

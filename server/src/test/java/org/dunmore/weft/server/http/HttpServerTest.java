@@ -172,6 +172,24 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
+    void oneAddressCannotExcludeAnotherFromTheConnections() throws Exception {
+        startServer(new HttpLimits(2, 1000, 1000, 1000, 60_000));
+        try (Socket oldest = sendRequest("");
+                Socket _ = sendRequest("")) {
+            waitUntil(() -> server.getConnectionCount() == 2);
+            assertThat(exchange("")).isEmpty();
+            try (Socket other =
+                    new Socket(address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
+                assertThat(readText(oldest)).isEmpty();
+                assertThat(exchange("")).isEmpty();
+                other.getOutputStream().write("GET /echo/literal HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+                assertThat(readText(other)).endsWith("literal");
+            }
+        }
+        waitUntil(() -> server.getConnectionCount() == 0);
+    }
+
+    @Test
     void timeoutClosesIdleConnectionsButNotLongPolls() throws Exception {
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Void> disconnected = new CompletableFuture<>();

@@ -26,11 +26,15 @@ public final class LoginEndpoints {
     private static final int FAILURE_BURST_COUNT = 10;
     private static final long FAILURE_INTERVAL_MILLIS = 20_000;
 
+    /** A user's limit over all addresses equals that of this many addresses, so fewer cannot delay the user's login. */
+    private static final int FAILURE_ADDRESS_COUNT = 10;
+
     private final ServerContext context;
     private final Accounts accounts;
     private final Devices devices;
     private final RateLimiter addressLimiter;
-    private final RateLimiter failureLimiter;
+    private final RateLimiter addressFailureLimiter;
+    private final RateLimiter userFailureLimiter;
 
     public LoginEndpoints(ServerContext context, Accounts accounts, Devices devices) {
         this.context = context;
@@ -38,8 +42,13 @@ public final class LoginEndpoints {
         this.devices = devices;
         addressLimiter =
                 new RateLimiter(context, "logins from this address", ADDRESS_BURST_COUNT, ADDRESS_INTERVAL_MILLIS);
-        failureLimiter =
-                new RateLimiter(context, "failed logins for this user", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
+        addressFailureLimiter = new RateLimiter(
+                context, "failed logins for this user from this address", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
+        userFailureLimiter = new RateLimiter(
+                context,
+                "failed logins for this user",
+                FAILURE_BURST_COUNT * FAILURE_ADDRESS_COUNT,
+                FAILURE_INTERVAL_MILLIS / FAILURE_ADDRESS_COUNT);
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -82,10 +91,13 @@ public final class LoginEndpoints {
                 "DELETE",
                 "/devices/{deviceId}",
                 (request, session) -> deleteDevices(
-                        JsonFields.parseOptionalBody(request), session, List.of(request.getPathParameter("deviceId"))));
+                        request,
+                        JsonFields.parseOptionalBody(request),
+                        session,
+                        List.of(request.getPathParameter("deviceId"))));
         routes.addAsyncWrite("POST", "/delete_devices", (request, session) -> {
             JsonFields body = JsonFields.parseBody(request);
-            return deleteDevices(body, session, body.getStrings("devices"));
+            return deleteDevices(request, body, session, body.getStrings("devices"));
         });
     }
 
@@ -97,7 +109,7 @@ public final class LoginEndpoints {
         }
         String userId = parseUserId(body);
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
-        return verifyPassword(userId, body).thenApply(matches -> {
+        return verifyPassword(request, userId, body).thenApply(matches -> {
             if (!matches) {
                 throw MatrixException.forbidden(WRONG_PASSWORD);
             }
@@ -116,12 +128,15 @@ public final class LoginEndpoints {
         return (user.startsWith("@") ? user : "@" + user + ":" + context.serverName()).toLowerCase(Locale.ROOT);
     }
 
-    private CompletableFuture<Boolean> verifyPassword(String userId, JsonFields credentials) {
+    private CompletableFuture<Boolean> verifyPassword(Request request, String userId, JsonFields credentials) {
         String password = credentials.getString("password");
-        failureLimiter.acquirePermit(userId);
+        String addressKey = request.getRemoteAddress().getHostAddress() + " " + userId;
+        addressFailureLimiter.acquirePermit(addressKey);
+        userFailureLimiter.acquirePermit(userId);
         return accounts.verifyPassword(userId, password).thenApply(matches -> {
             if (matches) {
-                failureLimiter.releasePermit(userId);
+                addressFailureLimiter.releasePermit(addressKey);
+                userFailureLimiter.releasePermit(userId);
             }
             return matches;
         });
@@ -132,6 +147,7 @@ public final class LoginEndpoints {
         String newPassword = body.getString("new_password");
         boolean logsOutDevices = body.getBoolean("logout_devices", true);
         return runAfterPasswordCheck(
+                request,
                 body,
                 session,
                 () -> accounts.setPassword(session.userId(), newPassword).thenRun(() -> {
@@ -149,20 +165,21 @@ public final class LoginEndpoints {
         return Response.EMPTY_OBJECT;
     }
 
-    private CompletableFuture<Response> deleteDevices(JsonFields body, Session session, List<String> deviceIds) {
-        return runAfterPasswordCheck(body, session, () -> {
+    private CompletableFuture<Response> deleteDevices(
+            Request request, JsonFields body, Session session, List<String> deviceIds) {
+        return runAfterPasswordCheck(request, body, session, () -> {
             deviceIds.forEach(deviceId -> devices.deleteDevice(session.userId(), deviceId));
             return CompletableFuture.completedFuture(null);
         });
     }
 
     private CompletableFuture<Response> runAfterPasswordCheck(
-            JsonFields body, Session session, Supplier<CompletableFuture<Void>> action) {
+            Request request, JsonFields body, Session session, Supplier<CompletableFuture<Void>> action) {
         JsonFields auth = body.getObjectOrEmpty("auth");
         if (!PASSWORD_TYPE.equals(auth.findString("type"))) {
             return CompletableFuture.completedFuture(InteractiveAuth.requestStage(PASSWORD_TYPE));
         }
-        return verifyPassword(session.userId(), auth)
+        return verifyPassword(request, session.userId(), auth)
                 .thenCompose(matches -> matches
                         ? action.get().thenApply(_ -> Response.EMPTY_OBJECT)
                         : CompletableFuture.completedFuture(
