@@ -21,7 +21,12 @@ public record ServerConfig(
 
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
     public static ServerConfig load(Path file) {
-        return parse(file, TextFiles.read(file, "configuration file"));
+        String text = TextFiles.read(file, "configuration file");
+        if (text.isBlank()) {
+            // A failed save would otherwise start a server without seeds that listens on all addresses.
+            throw new ConfigException("configuration file " + file + " is empty");
+        }
+        return parse(file, text);
     }
 
     /** Validates {@code text} as the content of {@code file}. Throws {@link ConfigException}. */

@@ -34,6 +34,12 @@ class ServerConfigTest {
         assertThat(federation.seeds()).containsExactly("a.example:1");
     }
 
+    @Test
+    void refusesAnEmptyFile(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("weft.toml"), "\n");
+        assertThatThrownBy(() -> ServerConfig.load(file)).hasMessageEndingWith("weft.toml is empty");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     data_dir = 'x'                          | data_dir: unknown setting
