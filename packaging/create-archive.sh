@@ -15,7 +15,14 @@ staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 release=$staging/$name
 
-scripts/build.sh "$architecture" "$release"
+if [[ $architecture == "$(uname -m)" ]]; then
+  built_release=$(scripts/build.sh)
+  cp -R "$built_release" "$release"
+  # The cache is valid only for the Java runtime that recorded it.
+  rm -f "$release/weft.aot"
+else
+  scripts/build.sh "$architecture" "$release"
+fi
 cp -R LICENSE docs scenarios packaging/{install.sh,weft.service} "$release"
 if [[ -n $runtime ]]; then
   if ! grep -qs "^OS_ARCH=\"$architecture\"" "$runtime/release"; then

@@ -72,6 +72,18 @@ count_results() {
   grep -c "^$1 " "$OUTPUT_DIRECTORY/results" || true
 }
 
+# Sums the summary lines of JUnit, Node.js and unittest in the stages' logs.
+print_test_counts() {
+  cat /dev/null "$OUTPUT_DIRECTORY"/*.log | awk '
+    /Tests run:.*Skipped: [0-9]+$/ { passed += $4 - $6 - $8 - $10; failed += $6 + $8; skipped += $10 }
+    /^(#|ℹ) pass [0-9]+$/ { passed += $3 }
+    /^(#|ℹ) (fail|cancelled) [0-9]+$/ { failed += $3 }
+    /^(#|ℹ) skipped [0-9]+$/ { skipped += $3 }
+    /^Ran [0-9]+ tests? in / { passed += $2 }
+    /^FAILED \((failures|errors)=/ { split($0, parts, "="); passed -= parts[2]; failed += parts[2] }
+    END { printf "tests: %d passed, %d failed, %d skipped\n", passed, failed, skipped }'
+}
+
 mapfile -t stages < <(list_stages)
 for stage in "$@"; do
   if [[ " ${stages[*]} " != *" $stage "* ]]; then
@@ -110,6 +122,6 @@ while read -r result stage; do
     tail -n 80 "$OUTPUT_DIRECTORY/$stage.log"
   fi
 done <"$OUTPUT_DIRECTORY/results"
-grep -hsE 'Tests run:.*Skipped: [0-9]+$' "$OUTPUT_DIRECTORY/java.log" || true
 echo "stages: $(count_results passed) passed, $(count_results failed) failed, $(count_results skipped) skipped"
+print_test_counts
 (($(count_results passed) + $(count_results skipped) == ${#stages[@]}))
