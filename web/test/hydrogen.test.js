@@ -61,12 +61,13 @@ test("Hydrogen logs in, creates and joins rooms, chats across a split, moderates
   context.after(() => hydrogenServer.close());
   const browser = await launchBrowser();
   context.after(() => browser.close());
-  await cluster.registerUser(0, "amal");
+  const amal = await cluster.registerUser(0, "amal");
   const bo = await cluster.registerUser(1, "bo");
   const { room_id: archiveId } = await bo.callApi("POST", "/createRoom", {
     preset: "public_chat",
     room_alias_name: "archive",
   });
+  const archiveAlias = `#archive:${cluster.servers[1].name}`;
   for (let index = 1; index <= 120; index++) await bo.sendText(archiveId, `report ${index}.`);
 
   const page = await browser.newPage();
@@ -107,7 +108,7 @@ test("Hydrogen logs in, creates and joins rooms, chats across a split, moderates
   await saveScreenshot(page, "hydrogen");
 
   await chooseAction(page, "Join Room");
-  await page.getByPlaceholder("Enter a room id or alias").fill(`#archive:${cluster.servers[1].name}`);
+  await page.getByPlaceholder("Enter a room id or alias").fill(archiveAlias);
   await page.getByRole("button", { name: "Join", exact: true }).click();
   await findMessage(page, "report 120.").waitFor();
   assert.equal(await findMessage(page, "report 1.").count(), 0);
@@ -120,4 +121,15 @@ test("Hydrogen logs in, creates and joins rooms, chats across a split, moderates
     shownTexts.map((text) => text.match(/report \d+\./)[0]),
     await bo.readBodies(archiveId),
   );
+
+  // Hydrogen 0.3.1 has no control to kick or ban, so it is the target of both.
+  await bo.callApi("POST", `/rooms/${archiveId}/kick`, { user_id: amal.id, reason: "off topic" });
+  await page.getByText(/You were kicked from the room by .*bo.*off topic/).waitFor();
+  await amal.callApi("POST", `/join/${archiveAlias}`, {});
+  await sendText(page, "back again");
+  await waitUntil("the other server has the message", async () =>
+    (await bo.readBodies(archiveId)).includes("back again"),
+  );
+  await bo.callApi("POST", `/rooms/${archiveId}/ban`, { user_id: amal.id, reason: "spam" });
+  await page.getByText(/You were banned from the room by .*bo.*spam/).waitFor();
 });
