@@ -1,0 +1,80 @@
+# Hostile servers
+
+## Problem
+
+Ten behaviors had to run as real processes and in the simulator, and to be strong enough that passing means something. An honest
+server takes events only on streams that it subscribed to, so an attacker that merely sends bad packs reaches its few tree neighbors.
+
+## Design
+
+`HostileProtocol` filters the frames of an honest `Node`. A second implementation of the protocol was not built: the filter gets
+TLS, the directory and real history for nothing. It dials every member, asks each for an eager link and claims full presence.
+
+Three first versions were wrong.
+
+| First version | Fault | Now |
+|---|---|---|
+| The colluding relay sent 64 uncited tips in every third pack | It was suspended most of the time, and stored 4,353 of 10,000 forks | Six packs in eight merge their own forks |
+| `backdate_after_ban` let the node's merge events out, and resent events until they came back | The merges forked its branch, and the duplicates restarted its streams | The node's streams end, and each stream gets an event once |
+| After `stop-attacks` the process was honest again | It delivered withheld events during the audit: 28 false violations | It goes offline. The simulator still tests the return to honesty |
+
+## What the attacks found
+
+The first real runs never converged: 14 servers in 90 s, and 40 servers in 300 s.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| Honest relays were suspended for "198 fork tips" | The logs of the first run | Only new events count, and a built pack keeps the limit |
+| A heal after 10,000 forks never ended | `ForkFloodTest`, 60 s timeout. By the code, the source resent branches that the heads omit, and the duplicates restarted the stream from the same heads | The source adds the heads' ancestors; only duplicates from after the subscription restart it. The two were not measured apart |
+| Meaningless bytes counted as progress | `false_summary` at an end of the link: 10.3 s to heal on 10 servers, and 19 s of delivery on 6 | 256 KiB of credit after each pack of new events: 2.0 s to heal on 6 |
+| A trickle passed for a slow link | 53 s | A trial of another source on short paths: 12.6 and 22.9 s at the two ends. With prompt lazy links: under 3 s |
+| One far handshake in 12 s left small rooms without lazy links | `hostile-relays.json`, four seeds: 19.2, 30.8, 4.6, 15.4 s | Not rationed under 20 ms: 4.5, 3.7, 3.9, 3.8 s |
+| Repeated history was charged by the event | 7.4 MB/s served, with events of 60 kB | Charged by the byte: under 1 MB/s |
+| Children returned to a hostile parent after each suspension | 10 subscriptions to third servers in 100 s | Five minutes of probation: at most 6 |
+| No `Receipt`, no automatic seal | Reading | 15 s on an open connection count as a hand-over |
+| 100 MB of invites from one peer, read by each `/sync` | Reading | 1 MiB |
+| Packs were not charged for their weight, nor descriptor changes for the rooms that they wake | Reading; no test | Charged |
+
+For the far handshakes, the near budget of 2 a second was tried too. It healed in 5.0, 4.6, 3.9 and 4.0 s. In an honest simulated heal it
+used 0.76 of the permitted bytes, against 0.74 before and 0.87 for the chosen form. It is a change of one line in `Dialer`, and the one to take if
+that guard becomes tight.
+
+## Fork floods
+
+`AttackBenchmark 1`, with `-XX:+UseSerialGC -XX:MarkSweepAlwaysCompactCount=1`: 8 simulated servers chat for 60 s. Delivery is the worst, in
+steps of 200 ms. Memory is the growth of the heap divided by 8, so it includes the simulated disks and the attacker. Resolution is the
+work counter's estimate on the busiest honest server. The honest servers ended with equal tips and state in each run.
+
+| Attack | Events | Branches | Most tips | Resolution, ms | Delivery, ms | MiB a server |
+|---|---|---|---|---|---|---|
+| None | 297 | 8 | 7 | 0 | 200 | 0.4 |
+| Messages, alone | 2,288 | 163 | 7 | 0 | 200 | 2.3 |
+| State events, alone | 2,288 | 163 | 7 | 19 | 200 | 3.2 |
+| Messages, relayed | 15,957 | 10,049 | 7 | 0 | 4,620 | 17.7 |
+| State events, relayed | 15,937 | 10,051 | 7 | 843 | 4,620 | 24.4 |
+
+The 7 tips are those of the concurrent joins. In the relayed runs both colluders also withhold.
+
+## `scenarios/hostile.json`
+
+40 real servers, in the order run, on a 32-core machine that other work kept 84 to 94% busy. No run had a violation.
+
+| Run | Heal, s | Peak memory, MiB | Median CPU, s | Delivery p99 without a cut, ms |
+|---|---|---|---|---|
+| Hostile, before the changes to lazy links | 25.2 | 235 | 57 | 880 |
+| Without the `hostile` list | 2.3 | 226 | 28 | 73 |
+| Hostile | 7.7 | 238 | 56 | 3,533 |
+| Without the list | 2.0 | 225 | 32 | 61 |
+| Hostile, with probation | 8.1 | 236 | 58 | 2,155 |
+
+The target, twice the plain run + 5 s, is 9.1 s. There are only two runs of each kind. Delivery misses its guard by far, and was not
+profiled. The likely cause is that a graft ends after 30 s while the hostile parent stays, so the repair delay is paid again.
+
+## Open: one pack can stall a server
+
+A lone member with two free forks writes two branches of 2,700 joins each, and a third of 2,700 state events that cite both. Each of
+those needs a new resolution. Simulating that one pack took 10 s of wall time on the busy machine, its creation included, and the work counter charged 2.5 s. A
+pack is authorized in one slice, so fair queueing acts only afterwards.
+
+Refusing costly packs would break convergence, because an honest server that writes during a catch-up produces the same shape. The fix is
+to authorize a pack in slices while the room's appends wait. That was not built: readers of the state graph would see uncommitted events.
