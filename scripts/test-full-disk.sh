@@ -21,7 +21,8 @@ url=http://127.0.0.1:8008
 sed -i 's/^# rate_limit = true/rate_limit = false/' weft.toml
 "$weft" server &
 wait_until "$weft" user list 2>/dev/null
-echo 'a long password' | "$weft" user add amina --password-stdin
+# As a Windows editor saves it.
+printf '\xef\xbb\xbfa long password\r\n' | "$weft" user add amina --password-stdin
 token=$(log_in $url amina 'a long password')
 room=$(call_matrix $url "$token" POST /createRoom '{}' | jq -er .room_id)
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.TextFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -78,7 +79,7 @@ final class UserCommand {
         if (line == null || line.isEmpty()) {
             throw new ConfigException("--password-stdin: standard input has no line with a password");
         }
-        return line;
+        return TextFiles.removeByteOrderMark(line);
     }
 
     private void printAccount(String user, String password) {

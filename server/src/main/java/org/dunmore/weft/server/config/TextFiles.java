@@ -22,11 +22,14 @@ public final class TextFiles {
     /** Returns the text of {@code file}. An error message calls the file {@code description}. */
     public static String read(Path file, String description) {
         try {
-            String text = Files.readString(file);
-            return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+            return removeByteOrderMark(Files.readString(file));
         } catch (IOException e) {
             throw new ConfigException("cannot read " + description + " " + file + ": " + describeFailure(e), e);
         }
+    }
+
+    public static String removeByteOrderMark(String text) {
+        return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
     }
 
     /** Creates a file that everyone may read. Never overwrites. */
