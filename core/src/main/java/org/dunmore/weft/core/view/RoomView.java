@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -23,6 +24,7 @@ public final class RoomView {
     private final Seals seals;
     private final Redactions redactions;
     private final Retractions retractions;
+    private final Map<String, Integer> banPositionsByUser = new HashMap<>();
     private @Nullable HistoryOrder order;
     private RoomState state = RoomState.EMPTY;
     private int frontier = StateGraph.EMPTY_FRONTIER;
@@ -91,6 +93,13 @@ public final class RoomView {
         return annotateEvent(event, event.getBody(), dependencies);
     }
 
+    /** Like {@link #showAcceptedEvent}, but without the ban label, which can cost a search of the log. */
+    public ShownEvent showContent(int position, ViewDependencies dependencies) {
+        updateState();
+        StoredEvent event = room.getEvent(position);
+        return new ShownEvent(event, event.getBody(), findRedaction(event, dependencies), false);
+    }
+
     /** Returns whether timelines show the event at {@code position} with its content. */
     public boolean isShownInFull(int position) {
         ShownEvent shown = showEvent(position, createDependencies());
@@ -133,19 +142,23 @@ public final class RoomView {
     }
 
     private ShownEvent annotateEvent(StoredEvent event, EventBody body, ViewDependencies dependencies) {
-        boolean isTargeted = redactions.isTargeted(event);
-        dependencies.hasRedaction |= isTargeted;
-        int banPosition = dependencies.banPositionsBySender.computeIfAbsent(body.sender(), this::findBanPosition);
+        int banPosition = findBanPosition(body.sender());
+        dependencies.banPositionsBySender.putIfAbsent(body.sender(), banPosition);
         return new ShownEvent(
                 event,
                 body,
-                isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null,
+                findRedaction(event, dependencies),
                 banPosition >= 0 && !ancestry.isInPast(room, event, banPosition));
     }
 
+    private @Nullable StoredEvent findRedaction(StoredEvent event, ViewDependencies dependencies) {
+        boolean isTargeted = redactions.isTargeted(event);
+        dependencies.hasRedaction |= isTargeted;
+        return isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
+    }
+
     private int findBanPosition(String userId) {
-        StateEvent member = state.get(EventTypes.MEMBER, userId);
-        return member != null && member.membership() == Membership.BAN ? member.position() : -1;
+        return banPositionsByUser.getOrDefault(userId, -1);
     }
 
     private void updateState() {
@@ -160,6 +173,12 @@ public final class RoomView {
             if (changed.type().equals(EventTypes.SEAL)) {
                 seals.updateSeal(changed.stateKey(), newEvent);
                 ruleVersion++;
+            } else if (changed.type().equals(EventTypes.MEMBER)) {
+                if (newEvent != null && newEvent.membership() == Membership.BAN) {
+                    banPositionsByUser.put(changed.stateKey(), newEvent.position());
+                } else {
+                    banPositionsByUser.remove(changed.stateKey());
+                }
             }
         });
         retractions.scheduleReview();

@@ -18,6 +18,10 @@ record DeflatedPart(byte[] bytes, int inputLength, int checksum) {
     /** Below this size a stored block is no larger than a compressed one, and needs no compressor. */
     private static final int MIN_DEFLATED_BYTES = 128;
 
+    /** A new compressor allocates and clears 256 KiB. */
+    private static final ThreadLocal<Deflater> DEFLATER =
+            ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED, true));
+
     static DeflatedPart deflateInput(ByteWriter input) {
         int length = input.size();
         CRC32 checksum = new CRC32();
@@ -42,15 +46,15 @@ record DeflatedPart(byte[] bytes, int inputLength, int checksum) {
             part.writeByte(0).writeByte(length).writeByte(0).writeByte(~length).writeByte(0xFF);
             return part.writeBytes(input, 0, length).toByteArray();
         }
-        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
-            deflater.setInput(input, 0, length);
-            byte[] buffer = new byte[Math.min(length + 64, 32 << 10)];
-            int count;
-            do {
-                count = deflater.deflate(buffer, 0, buffer.length, Deflater.SYNC_FLUSH);
-                part.writeBytes(buffer, 0, count);
-            } while (count == buffer.length);
-        }
+        Deflater deflater = DEFLATER.get();
+        deflater.reset();
+        deflater.setInput(input, 0, length);
+        byte[] buffer = new byte[Math.min(length + 64, 32 << 10)];
+        int count;
+        do {
+            count = deflater.deflate(buffer, 0, buffer.length, Deflater.SYNC_FLUSH);
+            part.writeBytes(buffer, 0, count);
+        } while (count == buffer.length);
         return part.toByteArray();
     }
 }

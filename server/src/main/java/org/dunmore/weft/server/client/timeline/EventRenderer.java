@@ -65,11 +65,11 @@ final class EventRenderer {
         if (replaced != null) {
             output.writeString("replaces_state", replaced.id().toString());
             output.writeName("prev_content")
-                    .writeRaw(renderContent(room, view.showAcceptedEvent(replaced.position(), dependencies)).json);
+                    .writeRaw(renderContent(room, view.showContent(replaced.position(), dependencies)).json);
         }
         StoredEvent redaction = shown.redaction();
         if (redaction != null) {
-            ShownEvent cause = view.showAcceptedEvent(redaction.getPosition(), dependencies);
+            ShownEvent cause = view.showContent(redaction.getPosition(), dependencies);
             beginEvent(
                     redaction.getId(),
                     redaction.getTimestamp(),

@@ -107,7 +107,7 @@ final class InviteUpdates {
         return Stream.concat(description, Stream.of(state.get(EventTypes.MEMBER, member.sender()), member))
                 .filter(Objects::nonNull)
                 .distinct()
-                .map(event -> reader.view().showAcceptedEvent(event.position(), dependencies))
+                .map(event -> reader.view().showContent(event.position(), dependencies))
                 .map(shown -> EventRenderer.renderStripped(shown.body(), shown.redaction() != null))
                 .toList();
     }
