@@ -156,7 +156,11 @@ public final class TreeDissemination implements Dissemination {
         }
         distancesPending = probeCount > 0;
         if (usable.isEmpty()) {
-            failed.forEach(candidate -> dialer.demand(candidate, Dialer.Demand.FAST_PROBE));
+            // Nearly every server tops some small room.
+            boolean few = rankedMembers.size() >= LARGE_ROOM_SIZE
+                    || directory.getPeers().size() <= LARGE_ROOM_SIZE;
+            failed.forEach(
+                    candidate -> dialer.demand(candidate, few ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE));
         } else if (nearCount < NEIGHBOR_COUNT && !context.settings().metered()) {
             // The top server of a site must find a near candidate before a gap starts to cross from a far one.
             for (Peer candidate : failed) {

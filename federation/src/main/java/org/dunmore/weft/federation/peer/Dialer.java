@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -24,7 +25,9 @@ public final class Dialer {
     public enum Demand {
         /** Measure the distance, or find out whether the peer is back. */
         PROBE,
-        /** The same, as often as the budget allows, because this server joins two sides of a split. */
+        /** The same, once a second, because this server joins the two sides of a small room. */
+        PARENT_PROBE,
+        /** The same, five times a second. Few servers may ask for it, or their probes would fill a slow link. */
         FAST_PROBE,
         /** Connect when the handshake will not compete with a heal. */
         LAZY_CONNECT,
@@ -48,8 +51,8 @@ public final class Dialer {
     private static final long METERED_SLOW_RETRY_MILLIS = 30_000;
     private static final long SWEEP_INTERVAL_MILLIS = 1000;
 
-    /** The probes that one success over a far link uses up: a pause of eight seconds. */
-    private static final int FAR_SUCCESS_COST = 16;
+    /** The probes that one success over a far link uses up: a pause of ten seconds. */
+    private static final int FAR_SUCCESS_COST = 15;
 
     /** The demands on one peer and its dials in progress. */
     private static final class Target {
@@ -69,7 +72,7 @@ public final class Dialer {
         }
 
         boolean isUrgent(long now) {
-            return has(Demand.CONNECT, now) || has(Demand.FAST_PROBE, now);
+            return has(Demand.CONNECT, now) || has(Demand.FAST_PROBE, now) || has(Demand.PARENT_PROBE, now);
         }
     }
 
@@ -104,6 +107,11 @@ public final class Dialer {
     private final TokenBucket firstDialBudget = new TokenBucket(30, 60);
     private final TokenBucket nearHandshakeBudget = new TokenBucket(2, 8);
     private final TokenBucket farHandshakeBudget = new TokenBucket(1 / 12.0, 1);
+    private final TokenBucket parentRetryBudget = new TokenBucket(1, 2);
+
+    /** Grows while far handshakes time out after TCP connected, which shows that a link is up and congested. */
+    private final Backoff congestion = new Backoff(4000, 32_000);
+
     private final TokenBucket fastRetryBudget;
     private final TokenBucket slowRetryBudget;
     private long nextSweepMillis;
@@ -114,7 +122,7 @@ public final class Dialer {
         metered = context.settings().metered();
         // A failed probe is one SYN of 60 bytes: at most 3.4 kbit/s in all, and 240 bit/s if metered.
         fastRetryBudget = new TokenBucket(metered ? 0.4 : 5, metered ? 1 : 2);
-        slowRetryBudget = new TokenBucket(metered ? 0.1 : 2, 1);
+        slowRetryBudget = new TokenBucket(metered ? 0.1 : 1.5, 1);
         alarm = new Alarm(scheduler, this::startDials);
     }
 
@@ -158,6 +166,7 @@ public final class Dialer {
         }
         if (!peer.handshakeFailed) {
             dial.target.leaseEnds.remove(Demand.PROBE);
+            dial.target.leaseEnds.remove(Demand.PARENT_PROBE);
             dial.target.leaseEnds.remove(Demand.FAST_PROBE);
             recordReached(peer);
         }
@@ -236,12 +245,15 @@ public final class Dialer {
                 return now + FAST_RETRY_MILLIS;
             }
         }
+        if (peer.isFar() && now < congestion.getEndMillis() && !target.has(Demand.FAST_PROBE, now)) {
+            return congestion.getEndMillis() + scheduler.drawRandom(2000);
+        }
         boolean urgent = target.isUrgent(now);
         boolean retry = peer.failureCount > 0;
         boolean lazyHandshake = !retry && !urgent && !target.has(Demand.PROBE, now) && peer.getDistanceClass() >= 0;
         TokenBucket budget;
         if (retry && !target.retryAtOnce) {
-            budget = urgent ? fastRetryBudget : slowRetryBudget;
+            budget = selectRetryBudget(target, now);
         } else if (lazyHandshake) {
             budget = peer.isFar() ? farHandshakeBudget : nearHandshakeBudget;
         } else {
@@ -260,6 +272,13 @@ public final class Dialer {
             return now + FAST_RETRY_MILLIS;
         }
         return Math.max(target.lastDialMillis + interval, budget.getAvailableMillis(now));
+    }
+
+    private TokenBucket selectRetryBudget(Target target, long now) {
+        if (!target.isUrgent(now)) {
+            return slowRetryBudget;
+        }
+        return metered || target.has(Demand.FAST_PROBE, now) ? fastRetryBudget : parentRetryBudget;
     }
 
     /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */
@@ -316,6 +335,14 @@ public final class Dialer {
         Peer peer = dial.target.peer;
         boolean outdated = dial.phase == Phase.CONNECTING && peer.lastReachedMillis > dial.startMillis;
         if (dial.phase != Phase.CONNECTED && !outdated && !peer.isConnected()) {
+            boolean timedOut = scheduler.getNow() - dial.startMillis > HANDSHAKE_TIMEOUT_MILLIS;
+            if (dial.phase == Phase.SECURING
+                    && timedOut
+                    && !peer.hasShortRoundTrip()
+                    && scheduler.getNow() >= congestion.getEndMillis()
+                    && peer.roundTripMillis > 3 * peer.minRoundTripMillis / 2) {
+                congestion.recordFailure(scheduler.getNow());
+            }
             peer.handshakeFailed |= dial.phase == Phase.SECURING;
             peer.recordFailure(scheduler.getWallMillis());
             if (peer.failureCount == 1) {
