@@ -70,11 +70,12 @@ The 7 tips are those of the concurrent joins. In the relayed runs both colluders
 The target, twice the plain run + 5 s, is 9.1 s. There are only two runs of each kind. Delivery misses its guard by far, and was not
 profiled. The likely cause is that a graft ends after 30 s while the hostile parent stays, so the repair delay is paid again.
 
-## Open: one pack can stall a server
+## One pack could stall a server
 
 A lone member with two free forks writes two branches of 2,700 joins each, and a third of 2,700 state events that cite both. Each of
 those needs a new resolution. Simulating that one pack took 10 s of wall time on the busy machine, its creation included, and the work counter charged 2.5 s. A
-pack is authorized in one slice, so fair queueing acts only afterwards.
+pack was authorized in one slice, so fair queueing acted only afterwards.
 
 Refusing costly packs would break convergence, because an honest server that writes during a catch-up produces the same shape. The fix is
-to authorize a pack in slices while the room's appends wait. That was not built: readers of the state graph would see uncommitted events.
+to authorize a pack in slices while the room's appends wait. That is now built, with slices of 20 ms of counted work. Readers reach the state graph only
+through stored frontiers, and any other writer aborts the import, which then starts over. The attacked room itself still waits.

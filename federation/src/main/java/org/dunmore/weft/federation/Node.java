@@ -189,9 +189,7 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public CompletableFuture<Void> prepareSend(RoomId roomId) {
         RoomReplica replica = replicator.findReplica(roomId);
-        return replica == null
-                ? CompletableFuture.completedFuture(null)
-                : replica.getRecovery().copy();
+        return replica == null ? CompletableFuture.completedFuture(null) : replica.prepareSend();
     }
 
     @Override

@@ -63,7 +63,12 @@ public final class PackImport {
     private final Map<ServerKey, ServerCertificate> certificates = new HashMap<>();
     private final IntArrayList duplicatePositions = new IntArrayList();
     private int weight;
+    private final List<NewRow> rows = new ArrayList<>();
+    private final int[] frontiersAfter;
+    private final int[] frontiers = new int[Event.MAX_PARENTS + 1];
     private int resolvedCount;
+    private int authorizedCount;
+    private boolean aborted;
     private int newCount;
     private int forkTipCount;
     private long cost;
@@ -77,6 +82,7 @@ public final class PackImport {
         events = new Event[pack.entries().size()];
         ids = pack.externalIds().toArray(new EventId[externalCount + events.length]);
         positions = new int[ids.length];
+        frontiersAfter = new int[events.length];
         likelyOrigins = new Origin[externalCount];
         for (Pack.Entry entry : pack.entries()) {
             weight += entry.getWeight();
@@ -147,12 +153,50 @@ public final class PackImport {
         return forkCount;
     }
 
-    /** Authorizes the new events and appends them. */
+    /**
+     * Authorizes new events until state resolution has cost {@code workBudget}, and returns whether all are done. From the
+     * first call until {@link #commit} or {@link #abort}, nothing else may be appended to the room.
+     */
+    public boolean authorizeEvents(long workBudget) {
+        long startWorkCount = room.getWorkCount();
+        room.setPendingImport(this);
+        try {
+            for (;
+                    authorizedCount < events.length && room.getWorkCount() - startWorkCount < workBudget;
+                    authorizedCount++) {
+                if (isNew(externalCount + authorizedCount)) {
+                    positions[externalCount + authorizedCount] = room.getLength() + rows.size();
+                    rows.add(authorizeEntry(authorizedCount));
+                    frontiersAfter[rows.size() - 1] = rows.getLast().frontierAfter();
+                }
+            }
+        } catch (MalformedDataException e) {
+            abort();
+            throw e;
+        } finally {
+            cost += room.getWorkCount() - startWorkCount;
+        }
+        return authorizedCount == events.length;
+    }
+
+    /** Discards what {@link #authorizeEvents} has derived. The pack can then be imported only by a new instance. */
+    public void abort() {
+        aborted = true;
+        room.getStateGraph().rollback();
+        room.setPendingImport(null);
+    }
+
+    public boolean isAborted() {
+        return aborted;
+    }
+
+    /** Authorizes the remaining new events and appends them all. */
     public void commit() {
+        authorizeEvents(Long.MAX_VALUE);
+        room.setPendingImport(null);
         if (newCount == 0) {
             return;
         }
-        long startWorkCount = room.getWorkCount();
         int startPosition = room.getLength();
         Set<Branch> formerLatestBranches = new HashSet<>();
         for (ServerKey key : certificates.keySet()) {
@@ -160,15 +204,6 @@ public final class PackImport {
             if (origin != null) {
                 formerLatestBranches.add(origin.getLatestBranch());
             }
-        }
-        List<NewRow> rows;
-        try {
-            rows = authorizeEvents();
-        } catch (MalformedDataException e) {
-            room.getStateGraph().rollback();
-            throw e;
-        } finally {
-            cost += room.getWorkCount() - startWorkCount;
         }
         room.appendRows(rows);
         for (Branch tip : room.getChains().getTips()) {
@@ -334,22 +369,7 @@ public final class PackImport {
         }
     }
 
-    private List<NewRow> authorizeEvents() {
-        List<NewRow> rows = new ArrayList<>(newCount);
-        int[] frontiers = new int[Event.MAX_PARENTS + 1];
-        int[] frontiersAfter = new int[newCount];
-        int startPosition = room.getLength();
-        for (int index = 0; index < events.length; index++) {
-            if (isNew(externalCount + index)) {
-                positions[externalCount + index] = startPosition + rows.size();
-                rows.add(authorizeEntry(index, frontiersAfter, frontiers));
-                frontiersAfter[rows.size() - 1] = rows.getLast().frontierAfter();
-            }
-        }
-        return rows;
-    }
-
-    private NewRow authorizeEntry(int index, int[] frontiersAfter, int[] frontiers) {
+    private NewRow authorizeEntry(int index) {
         Pack.Entry entry = pack.entries().get(index);
         int startPosition = room.getLength();
         int[] parentPositions = new int[entry.references().length];

@@ -21,6 +21,7 @@ public final class Removals {
      * of the join rule, for example, makes state resolution drop a join.
      */
     public static int findUnknownRemoval(Room room, String serverName, int[] tipPositions) {
+        room.abortPendingImport();
         try {
             return new Removals(room, serverName, room.mergeFrontiersAfter(tipPositions)).findRemoval(tipPositions);
         } finally {

@@ -29,6 +29,7 @@ public final class Room {
     private final IdIndex idIndex;
     private final StateGraph stateGraph;
     private final RoomServers servers = new RoomServers(this);
+    private @Nullable PackImport pendingImport;
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
     Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
@@ -160,6 +161,17 @@ public final class Room {
     /** Returns the running count of state resolution work, in units of about a microsecond. */
     public long getWorkCount() {
         return stateGraph.getWorkCount();
+    }
+
+    void setPendingImport(@Nullable PackImport packImport) {
+        pendingImport = packImport;
+    }
+
+    /** Frees the room for another writer. Writers avoid this by waiting for the import, which must otherwise start over. */
+    void abortPendingImport() {
+        if (pendingImport != null) {
+            pendingImport.abort();
+        }
     }
 
     public StateGraph getStateGraph() {

@@ -133,6 +133,7 @@ public final class RoomRegistry {
      */
     public StoredEvent authorEvent(Room room, EventBody body) {
         requireLocalSender(body);
+        room.abortPendingImport();
         int[] parentPositions = selectParents(room);
         Event event = createOwnEvent(room, parentPositions, body);
         requireAuthorized(room, event, room.getCurrentFrontier());
@@ -151,6 +152,7 @@ public final class RoomRegistry {
 
     /** Appends merge events until the room has one tip. Does nothing if this server may not start a chain. */
     public void mergeTips(Room room) {
+        room.abortPendingImport();
         if (canMerge(room)) {
             do {
                 authorMerge(room);

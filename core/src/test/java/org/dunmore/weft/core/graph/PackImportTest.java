@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -166,6 +168,46 @@ class PackImportTest {
         assertThat(packImport.countForks(honest.name)).isZero();
         packImport.commit();
         assertThat(packImport.getForkTipCount()).isEqualTo(4);
+    }
+
+    @Test
+    void authorizesInSlicesAndYieldsToALocalEvent() {
+        List<Event> events = new ArrayList<>();
+        EventId[] heads = {joinId, joinId};
+        for (int index = 0; index < 40; index++) {
+            String userId = "@user" + index + ":hostile.test";
+            EventBody join =
+                    new EventBody(userId, EventTypes.MEMBER, userId, "{\"membership\":\"join\"}".getBytes(UTF_8));
+            EventId[] parents = index >= 20 && index % 2 == 0 ? new EventId[] {heads[1]} : new EventId[0];
+            events.add(hostile.craftEvent(roomId, 2 + index / 2, heads[index % 2], join, parents));
+            heads[index % 2] = events.getLast().id();
+        }
+        Pack pack = hostile.craftPack(events, events);
+        Room room = honest.getRoom(roomId);
+        int length = room.getLength();
+        PackImport interrupted = startAuthorizing(pack);
+        assertThat(interrupted.authorizeEvents(1)).isFalse();
+        honest.send(roomId, "local");
+        assertThat(interrupted.isAborted()).isTrue();
+        assertThat(room.getLength()).isEqualTo(length + 1);
+
+        PackImport sliced = startAuthorizing(pack);
+        while (!sliced.authorizeEvents(1)) {
+            assertThat(room.getCurrentState().getMembership("@user0:hostile.test"))
+                    .isEqualTo(Membership.NONE);
+        }
+        sliced.commit();
+        hostile.pullFrom(honest, roomId, 100);
+        assertThat(room.getLength()).isEqualTo(length + 41);
+        assertThat(room.getCurrentState().computeDigest())
+                .isEqualTo(hostile.getRoom(roomId).getCurrentState().computeDigest());
+    }
+
+    private PackImport startAuthorizing(Pack pack) {
+        PackImport packImport = honest.startImport(roomId, pack);
+        packImport.resolveReferences();
+        packImport.verify();
+        return packImport;
     }
 
     private void assertRefused(Pack pack, String cause) {

@@ -119,6 +119,16 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
+    public long getRepairSpreadMillis(RoomLink link) {
+        // The connections over a slow link grow with the square of the room, and a pause in a transfer alarms them all.
+        Peer peer = link.getPeer();
+        boolean lastResort = link.getMode() == LinkMode.NONE
+                && !peer.hasShortRoundTrip()
+                && !presence.getAbsences().containsKey(peer);
+        return lastResort ? 100L * rankedMembers.size() * rankedMembers.size() : 0;
+    }
+
+    @Override
     public Map<String, Long> getUnreachableMembers() {
         Map<String, Long> unreachable = new TreeMap<>();
         presence.getAbsences().forEach((member, absence) -> {

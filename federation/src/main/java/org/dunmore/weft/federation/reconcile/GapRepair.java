@@ -75,6 +75,7 @@ final class GapRepair {
             }
             long delay = replica.getRights().isJoined(link.getPeer().getName())
                     ? replica.getDissemination().getRepairDelayMillis(link) * (1000 + link.jitterPermille / 2) / 1000
+                            + replica.getDissemination().getRepairSpreadMillis(link) * link.jitterPermille / 1000
                     : 0;
             long missingSince = link.announcedTips.getMissingSinceMillis(now - delay, connection);
             long dueMillis = Math.max(missingSince + delay, link.getBudget().getSuspendedUntil());

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class InboundStream implements Connection.Lane {
     private static final int STATUS_BYTES = 8;
 
+    /** Enough to end a poll, so that sockets and other rooms are served between two slices of a costly pack. */
+    private static final int BORROWED_SLICE_COST = 2000;
+
     /** A whole pack, or a status if {@code status} is not null. */
     private record Item(
             byte[] bytes, int backlogCount, @Nullable Status status) {}
@@ -103,6 +106,10 @@ final class InboundStream implements Connection.Lane {
         while (!items.isEmpty()) {
             removeItem();
         }
+        if (currentImport != null && equals(replica.getAuthorizingStream()) && !currentImport.isAborted()) {
+            currentImport.abort();
+        }
+        replica.endAuthorization(this);
         currentImport = null;
         return prefix;
     }
@@ -144,6 +151,13 @@ final class InboundStream implements Connection.Lane {
 
     @Override
     public long runSlice() {
+        InboundStream authorizing = replica.getAuthorizingStream();
+        if (authorizing != null && !authorizing.equals(this)) {
+            // The room takes one pack at a time. This turn speeds up the other, at that peer's expense.
+            long borrowedCost = authorizing.runSlice();
+            authorizing.connection.chargeInbound(borrowedCost);
+            return Math.min(borrowedCost, BORROWED_SLICE_COST);
+        }
         Item item = items.element();
         if (item.status != null) {
             removeItem();
@@ -155,18 +169,21 @@ final class InboundStream implements Connection.Lane {
         PackImport packImport = currentImport;
         long cost = 0;
         try {
-            if (packImport == null) {
+            if (packImport == null || packImport.isAborted()) {
+                replica.endAuthorization(this);
                 cost += item.bytes.length / 100;
                 packImport = replica.startImport(item.bytes);
+                currentImport = packImport;
             }
             PackImport.Resolution resolution = packImport.resolveReferences();
-            currentImport = resolution == PackImport.Resolution.INCOMPLETE ? packImport : null;
-            if (resolution == PackImport.Resolution.INCOMPLETE) {
+            if (resolution == PackImport.Resolution.INCOMPLETE
+                    || (resolution == PackImport.Resolution.COMPLETE && !replica.authorizeSlice(this, packImport))) {
                 return cost + packImport.takeCost();
             }
+            currentImport = null;
             removeItem();
             if (resolution == PackImport.Resolution.COMPLETE) {
-                return cost + replica.finishImport(link, connection, packImport, item.bytes);
+                return cost + replica.finishImport(this, packImport, item.bytes);
             }
             link.resynchronize("sent events with unknown parents");
         } catch (MalformedDataException e) {

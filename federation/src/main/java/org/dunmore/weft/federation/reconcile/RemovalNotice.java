@@ -52,7 +52,10 @@ final class RemovalNotice {
             position = -1;
             return;
         }
-        while (!connection.isThrottled() && selectTips() && checkedLength != room.getLength()) {
+        while (replica.getAuthorizingStream() == null
+                && !connection.isThrottled()
+                && selectTips()
+                && checkedLength != room.getLength()) {
             checkedLength = room.getLength();
             int[] tipPositions = tips.stream()
                     .mapToInt(room::findPosition)

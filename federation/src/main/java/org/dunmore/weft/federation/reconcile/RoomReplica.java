@@ -32,6 +32,7 @@ public final class RoomReplica {
 
     private static final long IDLE_INTERVAL_MILLIS = 30_000;
     private static final int MAX_RELAYED_PACK_STARTS = 256;
+    private static final long AUTHORIZATION_SLICE_WORK = 20_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
 
@@ -55,6 +56,13 @@ public final class RoomReplica {
 
     private @Nullable Connection lastDeliverer;
     private boolean importing;
+
+    /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
+    private @Nullable InboundStream authorizingStream;
+
+    private int ownForkCount;
+    private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
+
     private int observedLength;
 
     /** The log's length when the rights were last refreshed. Later events may have removed a reader. */
@@ -140,9 +148,16 @@ public final class RoomReplica {
                 .orElse(0);
     }
 
-    /** Completes when a peer has returned what it holds of this server's own chain, or after a timeout. */
-    public CompletableFuture<Void> getRecovery() {
-        return recovery;
+    /**
+     * Completes when a peer has returned what it holds of this server's own chain, or after a timeout, and when the pack
+     * that is being authorized is stored.
+     */
+    public CompletableFuture<Void> prepareSend() {
+        if (authorizingStream == null) {
+            return recovery.copy();
+        }
+        waitingSends.add(new CompletableFuture<>());
+        return waitingSends.getLast().thenCompose(_ -> recovery);
     }
 
     public void wakeNow() {
@@ -214,13 +229,42 @@ public final class RoomReplica {
         return new PackImport(context.rooms(), room, PackCodec.decode(bytes), context.trustRoot());
     }
 
-    /** Verifies and stores a pack whose references are resolved, and returns the cost. */
-    long finishImport(RoomLink link, Connection connection, PackImport packImport, byte[] bytes) {
-        packImport.verify();
-        int ownForkCount = packImport.countForks(link.getPeer().getName());
-        if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
-            throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
+    /**
+     * Verifies a pack whose references are resolved, and authorizes it for one slice. Returns whether it is ready for
+     * {@link #finishImport}. Until then the room takes no other events, but the rest of the server runs.
+     */
+    boolean authorizeSlice(InboundStream stream, PackImport packImport) {
+        if (authorizingStream == null) {
+            packImport.verify();
+            ownForkCount = packImport.countForks(stream.link.getPeer().getName());
+            if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
+                throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
+            }
+            authorizingStream = stream;
         }
+        return packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK);
+    }
+
+    @Nullable
+    InboundStream getAuthorizingStream() {
+        return authorizingStream;
+    }
+
+    void endAuthorization(InboundStream stream) {
+        if (stream.equals(authorizingStream)) {
+            authorizingStream = null;
+            while (!waitingSends.isEmpty()) {
+                CompletableFuture<Void> send = waitingSends.remove();
+                scheduler.schedule(0, () -> send.complete(null));
+            }
+        }
+    }
+
+    /** Stores an authorized pack, and returns the cost. */
+    long finishImport(InboundStream stream, PackImport packImport, byte[] bytes) {
+        RoomLink link = stream.link;
+        Connection connection = stream.connection;
+        endAuthorization(stream);
         int startPosition = room.getLength();
         importing = true;
         try {
