@@ -266,6 +266,9 @@ public final class Dialer {
         if (now >= target.lastDialMillis + interval && budget.tryAcquire(now)) {
             Dial dial = startDial(target, now);
             dial.handshakePaid = lazyHandshake;
+            if (!urgent && (retry || lazyHandshake) && !peer.hasShortRoundTrip() && !metered) {
+                budget.spend(now, manager.getLinkShareFactor() - 1);
+            }
             if (retry && metered) {
                 budget.spend(now, countRepeatedSyns(dial.timeoutMillis));
             }

@@ -41,6 +41,8 @@ public final class PeerManager {
     private static final long METERED_SILENCE_MILLIS = 300_000;
 
     private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+    private static final double LINK_SHARE_SERVER_COUNT = 32;
+    private static final long FAR_SILENCE_MILLIS = 15_000;
     private static final int MIN_CONNECTION_COUNT = 2;
     private static final long SUSPICION_INTERVAL_MILLIS = 10_000;
 
@@ -190,6 +192,14 @@ public final class PeerManager {
         return storageAvailable;
     }
 
+    /**
+     * Returns by how much to slow the upkeep of peers behind a long round trip. All servers of a site share one link, so
+     * each one's part must shrink as the federation grows.
+     */
+    double getLinkShareFactor() {
+        return Math.max(1, directory.getPeers().size() / LINK_SHARE_SERVER_COUNT);
+    }
+
     long allocateConnectionId() {
         return ++lastConnectionId;
     }
@@ -315,9 +325,7 @@ public final class PeerManager {
         for (Connection connection : getConnections()) {
             if (now - connection.lastUsedMillis > IDLE_TIMEOUT_MILLIS && connections.size() > MIN_CONNECTION_COUNT) {
                 closeConnection(connection, false, "idle");
-            } else if ((metered
-                            || !connection.getPeer().isMetered()
-                            || now - connection.lastHeardMillis > METERED_SILENCE_MILLIS)
+            } else if ((metered || now - connection.lastHeardMillis >= getPermittedSilence(connection.getPeer()))
                     && (quietest == null || connection.lastHeardMillis < quietest.lastHeardMillis)) {
                 quietest = connection;
             }
@@ -335,6 +343,13 @@ public final class PeerManager {
             quietest.checkAlive(HEARTBEAT_INTERVAL_MILLIS);
         }
         heartbeatAlarm.wakeAfter(metered ? METERED_HEARTBEAT_INTERVAL_MILLIS : HEARTBEAT_INTERVAL_MILLIS);
+    }
+
+    private double getPermittedSilence(Peer peer) {
+        if (peer.isMetered()) {
+            return METERED_SILENCE_MILLIS;
+        }
+        return peer.hasShortRoundTrip() ? 0 : FAR_SILENCE_MILLIS * (getLinkShareFactor() - 1);
     }
 
     private void sendDirectoryDigest(Connection connection) {
