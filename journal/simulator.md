@@ -52,3 +52,42 @@ of hostile servers.
   costs 64 bytes and a verification each in the main job, and header-only proofs need a new pack format.
 - **A join that names no honest source** may wait, because a hostile source of garbage looks like a slow link.
 - **An accusation of withholding** counts as false only if the accused regards the accuser as joined. Otherwise it does withhold, rightly.
+
+## Planted bugs
+
+Each was planted alone in a copy and run on seeds 1 to 1,000. The first round, at dba362f, missed five, so I added the checks of rights and
+accusations and the final restarts, and ran those five again at ef68300. Seed 696 fails there without any planted bug, and is not counted.
+
+| Planted bug | First failing seed | Failures in 1,000 | Caught by |
+|---|---|---|---|
+| Own events are sent before the sync | 1 | 937 | P1 |
+| Authorization against the current state | 2 | 931 | P6 |
+| A new event cites at most two other tips | 5 | 457 | A failed request |
+| No room proof for an empty disk | 8 | 157 | P4 |
+| No locator for doubted origins | 2 | 22 | P4 |
+| No announcement on a new connection | 62 | 16 | P4 |
+| Signatures are not verified | 15 | 12 | P2 |
+| A sender of another server is accepted | 149 | 8 | P5 |
+| Some rows are not flushed (second round only) | 1 | 324 | An exception |
+| A removed server reads everything | Missed, then 1 | 252 | Rights |
+| No checkpoint of the chains | Missed, then 309 | 6 | An exception |
+| A resumed prefix is not compared | Missed, then 636 | 3 | P7 |
+| No response timeout | Missed, then 286 | 2 | P3 |
+| No hand-over after a restart | Missed twice | 0 | |
+
+My guess at the last one, not tested: the members still count that server as joined, dial it and fetch what it announces.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 at commit 9795082: **99,992 passed and 8 failed**. That was 865,129,372 steps, 18,525,285 events, 589,179 faults and
+6,042,546 simulated seconds, in 98 CPU-minutes (18.5 minutes on 10 threads of a machine at load 50 to 90). The slowest convergence among the
+passing seeds took 52.0 s. No safety check failed. All eight missed the 60 s bound, and are open:
+
+| Seeds | What happened |
+|---|---|
+| 696, 33199 | A metered member whose neighbors are hostile and claim to reach everybody. Audits skip metered servers, which audit every 900 s |
+| 93499 | A wiped server behind NAT whose room is held only by a metered server |
+| 43229, 57726, 77765, 90477 | A removed server had not learned of its removal. In 43229 it tried members at random, and few could prove it. I did not trace the other three; each has a metered or NAT server |
+| 56076 | A join waited on a hostile source although it named an honest one. Probably that one had been tried while unreachable, and is not tried again |
+
+The first three are a conflict between P4 and the 300 bit/s that a metered server may use when idle: one handshake is 80 s of that.
