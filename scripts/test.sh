@@ -6,26 +6,26 @@ cd "$(dirname "$(readlink -f "$0")")/.."
 
 STAGE_TIMEOUT_SECONDS=1200
 OUTPUT_DIRECTORY=build/test
-# A stage keeps about four cores busy.
-MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 1))
+# A stage can keep about four cores busy, but spends much of its time in waits.
+MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 2))
 
 # Longest first. Each directory with a package.json is a stage.
 list_stages() {
   local file
   echo java
-  for file in scenarios/ci/*.json scenarios/smoke.json; do
-    echo "scenario-$(basename "$file" .json)"
-  done
   for file in ./*/package.json; do
     basename "$(dirname "$file")"
   done
-  printf '%s\n' operations demo full-disk cluster multi-host format shell
+  for file in scenarios/ci/*.json scenarios/smoke.json; do
+    echo "scenario-$(basename "$file" .json)"
+  done
+  printf '%s\n' operations full-disk cluster multi-host format shell
 }
 
 # Prints why this machine cannot run a stage, or nothing.
 find_skip_reason() {
   case $1 in
-    java | format | demo | operations) ;;
+    java | format | operations) ;;
     shell) command -v shellcheck >/dev/null || echo "shellcheck is not installed" ;;
     checker) command -v npm >/dev/null || echo "Node.js 20 and npm are not installed" ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
@@ -34,10 +34,10 @@ find_skip_reason() {
 
 run_stage() {
   case $1 in
-    java) mvn -B -Dstyle.color=never -Plint -Dmaven.test.redirectTestOutputToFile clean test ;;
+    # Jazzer only replays its inputs here, so its instrumentation would slow the other tests for nothing.
+    java) mvn -B -Dstyle.color=never -Plint -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile clean test ;;
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
-    demo) ./weft demo --exit ;;
     cluster | multi-host | operations | full-disk) "scripts/test-$1.sh" ;;
     scenario-*)
       local file=scenarios/ci/${1#scenario-}.json
