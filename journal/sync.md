@@ -80,4 +80,4 @@ In `heal-pair` with real servers (one run, host CPU 70%), the servers converged 
 A profile of `heal-150`, where servers run the C1 compiler only, showed that rendering a gap cost as much as importing it: 16% in validating content, 12% in
 escaping strings, and 7% in a store scan for invites in every sync. Small objects of strings are now recognized without a tree, ASCII strings are copied without the
 encoder, and users without invites are remembered. Together, in `SyncBenchmark gap 1 gzip` with C1, loop CPU went from 2.99, 2.57, 2.95 s to 2.24, 2.09, 2.34 s. The first two
-were not measured apart, and that benchmark has no invite store. Deflating, 21% of that profile, is unchanged.
+were not measured apart, and that benchmark has no invite store. Deflating, 21% of that profile, is unchanged. `gap-delivery.md` and `capacity.md` continue from here.
