@@ -40,3 +40,20 @@ The first limit counted request bodies only. It had two holes: 64 stalled upload
 
 A waiting `/sync` kept its headers and its parsed query. A request now drops both when its handler returns. With 2,000 waiting
 polls of four headers each, the live heap went from 2,144 to 943 bytes a poll (one class histogram each).
+
+## Limits that one client could turn against others
+
+A fixed limit on the connections of an address would restrict a camp behind one NAT or reverse proxy. A full server instead
+closes a connection of the address that has the most. The limit of 10 failed logins for a user let any stranger delay that user, so it
+now counts for each address, with ten times as much over all addresses. A stranger behind the user's own NAT can still do it.
+
+## Holder counts
+
+The first responses were sums. While a tree is repaired its eager links can form a cycle, and a sum then counts a server twice and can
+reach "held by all". This was found by reading, not in a run. Responses are now sets of 8-byte name hashes: 1.2 kB for 150 servers.
+
+## Declining an invite
+
+A leave event must cite the room's history, so authoring one would make a server download and keep a room that its user refused, over
+whatever link it has. Letting the inviter's server author a kick would act for a user who did nothing. Neither was built: the room shows
+the user as invited.
