@@ -50,7 +50,7 @@ now counts for each address, with ten times as much over all addresses. A strang
 ## Holder counts
 
 The first responses were sums. While a tree is repaired its eager links can form a cycle, and a sum then counts a server twice and can
-reach "held by all". This was found by reading, not in a run. Responses are now sets of 8-byte name hashes: 1.2 kB for 150 servers.
+reach "held by all". With one member that asks all for eager links, a test counts 10 holders among 5 if duplicates are kept. Responses are now sets of 8-byte name hashes: 1.2 kB for 150 servers.
 
 ## Declining an invite
 
