@@ -50,16 +50,33 @@ public final class PackBuilder {
      */
     public static Result buildPack(
             Room room, int startPosition, int limitPosition, int targetCount, Predicate<StoredEvent> excluded) {
+        return buildPack(room, startPosition, limitPosition, targetCount, Integer.MAX_VALUE, excluded);
+    }
+
+    /** The same, but ends earlier at about {@code targetContentBytes}. */
+    public static Result buildPack(
+            Room room,
+            int startPosition,
+            int limitPosition,
+            int targetCount,
+            int targetContentBytes,
+            Predicate<StoredEvent> excluded) {
         PackBuilder builder = new PackBuilder(room);
-        int endPosition = builder.selectEvents(startPosition, limitPosition, targetCount, excluded);
+        int endPosition = builder.selectEvents(startPosition, limitPosition, targetCount, targetContentBytes, excluded);
         return new Result(builder.events.isEmpty() ? null : builder.createPack(), builder.events, endPosition);
     }
 
-    private int selectEvents(int startPosition, int limitPosition, int targetCount, Predicate<StoredEvent> excluded) {
+    private int selectEvents(
+            int startPosition,
+            int limitPosition,
+            int targetCount,
+            int targetContentBytes,
+            Predicate<StoredEvent> excluded) {
         int endPosition = startPosition;
         int selectedCount = 0;
         int skippedCount = 0;
         int weight = 0;
+        int contentBytes = 0;
         boolean forked = room.getChains().getBranchCount()
                 > room.getChains().getOrigins().size();
         for (int position = startPosition; position < limitPosition; position++) {
@@ -72,6 +89,7 @@ public final class PackBuilder {
                 parentPositions.add(event.getParentPositions());
                 weight += Pack.Entry.computeWeight(
                         event.getSequence(), parentPositions.getLast().length, bodies.getLast());
+                contentBytes += bodies.getLast().content().length;
                 skippedCount = 0;
                 if (forked) {
                     recordTip(event);
@@ -84,8 +102,10 @@ public final class PackBuilder {
             if (event.isCutPoint() && (endPosition == startPosition || hasFewForkTips())) {
                 endPosition = position + 1;
                 selectedCount = events.size();
-                boolean full =
-                        selectedCount >= targetCount || weight >= TARGET_WEIGHT || skippedCount >= MAX_SKIPPED_ROWS;
+                boolean full = selectedCount >= targetCount
+                        || weight >= TARGET_WEIGHT
+                        || contentBytes >= targetContentBytes
+                        || skippedCount >= MAX_SKIPPED_ROWS;
                 // A merge event cites the fork tips before it, for which the receiver would otherwise charge this
                 // server.
                 if (full

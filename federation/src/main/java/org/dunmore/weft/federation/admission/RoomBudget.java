@@ -16,7 +16,7 @@ public final class RoomBudget {
     private static final long SERVING_INTERVAL_MILLIS = 600_000;
 
     /** More than a usual pack of 4,096 events, whose worth shows only when it is complete. */
-    private static final int PROGRESS_CREDIT_BYTES = 256 * 1024;
+    public static final int PROGRESS_CREDIT_BYTES = 256 * 1024;
 
     private final Backoff faults = new Backoff(1000, 300_000);
     private long suspendedUntil = Scheduler.DISTANT_PAST;

@@ -2,10 +2,12 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.Collection;
 import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when announced events are overdue, and from which one peer to fetch them. */
 final class GapRepair {
@@ -24,6 +26,7 @@ final class GapRepair {
     // The bytes may be useless, so they hold off another source for a limited time.
     private static final long MAX_DEFERRAL_MILLIS = 50_000;
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
+    private static final int LAZY_SPREAD_FACTOR = 2;
 
     // A transfer holds off connections to other sources. A slow one may be a trickle, so it does that with pauses.
     private static final long HOLD_OFF_MILLIS = 25_000;
@@ -36,7 +39,14 @@ final class GapRepair {
     /** Only a trial of another source tells a source that trickles from a slow link. */
     private final Backoff trials = new Backoff(TRIAL_INTERVAL_MILLIS, MAX_DEFERRAL_MILLIS);
 
+    /** The far source on trial, and the rate at which the room received before the trial. */
+    private @Nullable RoomLink trialLink;
+
+    private long rateBeforeTrial;
+    private long lastUselessTrialMillis = Scheduler.DISTANT_PAST;
+
     private long transferStartMillis;
+    private long transferBytes;
     private long lastChunkMillis = Scheduler.DISTANT_PAST;
     private long lastBulkMillis = Scheduler.DISTANT_PAST;
 
@@ -51,7 +61,11 @@ final class GapRepair {
             int slot = (int) (number % SLOT_COUNT);
             slotBytes[slot] = (slotNumbers[slot] == number ? slotBytes[slot] : 0) + chunk.bytes().length;
             slotNumbers[slot] = number;
-            transferStartMillis = now - lastChunkMillis > HOLD_OFF_PAUSE_MILLIS ? now : transferStartMillis;
+            if (now - lastChunkMillis > HOLD_OFF_PAUSE_MILLIS) {
+                transferStartMillis = now;
+                transferBytes = 0;
+            }
+            transferBytes += chunk.bytes().length;
             lastChunkMillis = now;
             if ((now - transferStartMillis) % (HOLD_OFF_MILLIS + HOLD_OFF_PAUSE_MILLIS) < HOLD_OFF_MILLIS
                     || getBulkRate(HOLD_OFF_PAUSE_MILLIS, now) >= FAST_PROGRESS_RATE / 2) {
@@ -68,6 +82,7 @@ final class GapRepair {
     long update(Collection<RoomLink> links, long now) {
         long nextMillis = Scheduler.NEVER;
         RoomLink best = null;
+        endUselessTrial(now);
         for (RoomLink link : links) {
             Connection connection = link.getConnection();
             if (connection == null) {
@@ -95,10 +110,24 @@ final class GapRepair {
         if (best != null && makeWay(links, now)) {
             if (isProgressing(best, now)) {
                 trials.recordFailure(now);
+                trialLink = best.getPeer().hasShortRoundTrip() ? null : best;
+                rateBeforeTrial = getBulkRate(TRIAL_INTERVAL_MILLIS, now);
             }
             best.graft(now);
         }
         return nextMillis;
+    }
+
+    /** If a second source does not raise the rate, the link is the limit, and the two only share it. */
+    private void endUselessTrial(long now) {
+        RoomLink link = trialLink;
+        if (link != null && now - link.lastGraftMillis >= getStallMillis(link)) {
+            trialLink = null;
+            if (link.isGrafted() && 2 * getBulkRate(getStallMillis(link), now) < 3 * rateBeforeTrial) {
+                lastUselessTrialMillis = now;
+                link.restartStream();
+            }
+        }
     }
 
     private void checkOwnStream(RoomLink link, long missingSince, long now) {
@@ -113,16 +142,18 @@ final class GapRepair {
 
     /**
      * A transfer over a slow link may outlast {@link #MAX_DEFERRAL_MILLIS}, and all servers of a site then have overdue
-     * tips. A trial by one of them serves all, so those without a lazy link spread theirs by the room's size.
+     * tips. A trial by one of them serves all, so they spread theirs: by the room's size, or less with a lazy link.
      */
     private long getDeferralStartMillis(RoomLink link, long missingSince) {
         if (link.getPeer().hasShortRoundTrip()) {
             return missingSince;
         }
-        long spreadMillis = link.getMode() == LinkMode.NONE
-                ? MAX_DEFERRAL_MILLIS * replica.getMembers().size()
-                : 0;
-        return Math.max(missingSince, link.lastGraftMillis) + spreadMillis * link.jitterPermille / 1000;
+        // Only new events take a transfer beyond one progress credit.
+        int lazyFactor = transferBytes > RoomBudget.PROGRESS_CREDIT_BYTES ? LAZY_SPREAD_FACTOR : 0;
+        long spreadMillis = MAX_DEFERRAL_MILLIS
+                * (link.getMode() == LinkMode.NONE ? replica.getMembers().size() : lazyFactor);
+        return Math.max(Math.max(missingSince, link.lastGraftMillis), lastUselessTrialMillis)
+                + spreadMillis * link.jitterPermille / 1000;
     }
 
     private boolean isDeferred(RoomLink link, long missingMillis, long now) {
@@ -136,8 +167,13 @@ final class GapRepair {
     }
 
     private boolean isProgressing(RoomLink link, long now) {
-        return getBulkRate(getStallMillis(link), now)
-                >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
+        // A trial slows a long transfer for seconds. If that counted as a stall, every server would add its own stream.
+        boolean isLongTransfer = !link.getPeer().hasShortRoundTrip()
+                && lastChunkMillis - transferStartMillis > SLOT_COUNT * SLOT_MILLIS
+                && now - lastChunkMillis < HOLD_OFF_PAUSE_MILLIS;
+        return isLongTransfer
+                || getBulkRate(getStallMillis(link), now)
+                        >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
     }
 
     /** Ends a graft that has had its time to catch up, and returns false if one is still entitled to it. */

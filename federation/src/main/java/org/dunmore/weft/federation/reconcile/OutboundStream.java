@@ -25,6 +25,9 @@ final class OutboundStream implements Connection.Lane {
     /** A pack should take about a second of a slow link, at the usual size of an event. */
     private static final int TYPICAL_EVENT_BYTES = 50;
 
+    /** Larger events end a pack early: the receiver's neighbors see no progress until the whole pack has arrived. */
+    private static final int MAX_MEAN_CONTENT_BYTES = 192;
+
     private static final int MAX_SKIPPED_ROWS = 512;
     private static final int BUILT_EVENT_COST = 2;
     private static final int CHUNK_COST = 30;
@@ -211,7 +214,9 @@ final class OutboundStream implements Connection.Lane {
         if (!mayRead
                 || cached.endPosition() > limit
                 || (cached.endPosition() < limit && eventCount < MIN_TARGET_COUNT)
-                || (cached.divisible() && eventCount > 2 * targetCount)) {
+                || (cached.divisible()
+                        && (eventCount > 2 * targetCount
+                                || cached.bytes().length > targetCount * MAX_MEAN_CONTENT_BYTES))) {
             return false;
         }
         for (int position = cursor; position < cached.endPosition(); position++) {
@@ -229,6 +234,7 @@ final class OutboundStream implements Connection.Lane {
                 cursor,
                 limit,
                 count,
+                resumePoint == null ? count * MAX_MEAN_CONTENT_BYTES : Integer.MAX_VALUE,
                 event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
         Pack pack = result.pack();
         if (pack != null && permitted != null && !pack.hasCoveringSignatures()) {

@@ -1,0 +1,108 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The speed that P3 promises, and P4's bounds where contact is partial or slow. Times are simulated. */
+class ContactTest {
+    /** Alternate servers are on one side, so the cut removes many tree edges. */
+    @Test
+    void eachSideOfSplitConfirmsAndDeliversAtNormalSpeed() {
+        int serverCount = 16;
+        Fixture fixture = Fixture.create(serverCount);
+        Simulation simulation = fixture.simulation();
+        fixture.split(
+                IntStream.range(0, serverCount / 2).map(index -> 2 * index).toArray());
+        for (int round = 0; round < 4 * serverCount; round++) {
+            int sender = round % serverCount;
+            long startMillis = simulation.getNowMillis();
+            EventId eventId = fixture.sendMessage(sender);
+            assertThat(simulation.getNowMillis() - startMillis).isLessThanOrEqualTo(20);
+            for (int receiver = sender % 2; receiver < serverCount; receiver += 2) {
+                fixture.awaitEvent(receiver, eventId);
+            }
+            // Each side's first message waits for the response timeout, which finds the cut.
+            assertThat(simulation.getNowMillis() - startMillis)
+                    .as("delivery in round %d", round)
+                    .isLessThanOrEqualTo(round < 2 ? 10_000 : 50);
+            simulation.runFor(500);
+        }
+    }
+
+    @Test
+    void silentSidesConvergeThroughAnyOnePair() {
+        int sideCount = 4;
+        Fixture fixture = Fixture.create(2 * sideCount);
+        Simulation simulation = fixture.simulation();
+        for (int pair = 0; pair < sideCount * sideCount; pair++) {
+            fixture.split(IntStream.range(0, sideCount).toArray());
+            fixture.sendMessage(0);
+            fixture.sendMessage(sideCount);
+            simulation.runFor(90_000);
+            fixture.getNetwork()
+                    .heal(
+                            simulation.selectServers(pair / sideCount),
+                            simulation.selectServers(sideCount + pair % sideCount));
+            simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
+        }
+    }
+
+    @Test
+    void serversBehindNatConvergeThroughMemberWithAddress() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.selectServers(1, 2).forEach(server -> server.setBehindNat(true));
+        Fixture fixture = Fixture.create(simulation, 3);
+        fixture.split(0);
+        EventId first = fixture.sendMessage(1);
+        EventId second = fixture.sendMessage(2);
+        simulation.runFor(300_000);
+        assertThat(fixture.hasEvent(2, first)).isFalse();
+        fixture.getNetwork().heal();
+        fixture.awaitEvent(2, first);
+        fixture.awaitEvent(1, second);
+    }
+
+    /**
+     * One copy of each side's gap takes 100 s, so every server's announced tips become overdue. The simulated TCP uses
+     * about 60% of this link, so the test bounds the bytes, which P4's time bound limits to the same figure.
+     */
+    @ParameterizedTest
+    @CsvSource({"64000, 100", "256000, 100", "256000, 1000"})
+    void slowLinkCarriesAtMostOneAndAHalfCopies(int bitsPerSecond, int bodyBytes) {
+        int sideCount = 6;
+        int batchSize = 25;
+        Simulation simulation = new Simulation(1, 2 * sideCount);
+        List<SimulatedServer> west = simulation.getServers().subList(0, sideCount);
+        List<SimulatedServer> east = simulation.getServers().subList(sideCount, 2 * sideCount);
+        simulation.getNetwork().addLink(west, east, bitsPerSecond, 600, 0);
+        Fixture fixture = Fixture.create(simulation, 2 * sideCount);
+        fixture.getNetwork().cut(west, east);
+        long copyBytes = 100L * bitsPerSecond / 8;
+        // Random letters compress to 4.7 bits each, and a copy may have 18 more bytes for each event.
+        double batchCount = copyBytes / (bodyBytes * 4.7 / 8 + 18) / batchSize;
+        for (int batch = 0; batch < batchCount; batch++) {
+            for (int sender : List.of(batch % sideCount, sideCount + batch % sideCount)) {
+                simulation.await(fixture.getUser(sender).sendMessages(fixture.roomId(), batchSize, bodyBytes));
+            }
+            simulation.runFor(batch == 0 ? 10_000 : 20);
+        }
+        EventId westEnd = fixture.sendMessage(0);
+        EventId eastEnd = fixture.sendMessage(sideCount);
+        simulation.runFor(60_000);
+        long startBytes = simulation.getNetwork().countBytes(west, east);
+        fixture.getNetwork().heal();
+        simulation.runUntil(
+                () -> simulation.getServers().stream()
+                        .allMatch(server -> server.hasEvent(fixture.roomId(), westEnd)
+                                && server.hasEvent(fixture.roomId(), eastEnd)),
+                300_000,
+                () -> "a server lacks the other side's gap");
+        assertThat(simulation.getNetwork().countBytes(west, east) - startBytes).isLessThan(3 * copyBytes / 2);
+    }
+}
