@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.fanout;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ public final class MemberAudit {
     private static final long ACTIVE_INTERVAL_MILLIS = 6000;
     private static final long SWEEP_INTERVAL_MILLIS = 500;
     private static final long IDLE_INTERVAL_MILLIS = 120_000;
-    private static final long METERED_INTERVAL_MILLIS = 900_000;
+    private static final long METERED_ACTIVE_INTERVAL_MILLIS = 12_000;
+    private static final long METERED_IDLE_INTERVAL_MILLIS = 900_000;
 
     /** A server counts as active for this long after it stored an event. */
     private static final long ACTIVE_MILLIS = 60_000;
@@ -33,13 +35,16 @@ public final class MemberAudit {
     private final PeerManager peers;
     private final Replicator replicator;
     private final Map<Peer, Long> auditedMillis = new HashMap<>();
+    private final Set<Peer> sweptPeers = new HashSet<>();
     private long lastAuditMillis;
+    private long lastIdleAuditMillis;
 
     public MemberAudit(NodeContext context, PeerManager peers, Replicator replicator) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
         lastAuditMillis = context.scheduler().getNow();
+        lastIdleAuditMillis = lastAuditMillis;
     }
 
     public void start() {
@@ -49,19 +54,29 @@ public final class MemberAudit {
         scheduleAudit();
     }
 
-    /** Nobody can dial a server behind NAT to return its rooms, so with an empty disk it calls on every server once. */
+    /**
+     * Nobody can dial a server behind NAT to return its rooms, so with an empty disk it connects to every server once.
+     * A server that does not answer is retried within the budget for probes.
+     */
     private void sweepDirectory() {
         long now = context.scheduler().getNow();
+        peers.getConnections().forEach(connection -> sweptPeers.add(connection.getPeer()));
         List<Peer> remaining = peers.getDirectory().getPeers().stream()
                 .filter(peer ->
-                        !auditedMillis.containsKey(peer) && !peer.getName().equals(context.getServerName()))
+                        !sweptPeers.contains(peer) && !peer.getAddresses().isEmpty())
                 .toList();
-        if (!remaining.isEmpty()) {
-            auditedMillis.put(remaining.getFirst(), now);
-            peers.getDialer().demand(remaining.getFirst(), Dialer.Demand.CONNECT);
-        }
+        remaining.stream()
+                .filter(auditedMillis::containsKey)
+                .forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.LAZY_CONNECT));
+        remaining.stream()
+                .filter(peer -> !auditedMillis.containsKey(peer))
+                .findFirst()
+                .ifPresent(peer -> {
+                    auditedMillis.put(peer, now);
+                    peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
+                });
         if (!remaining.isEmpty()
-                || auditedMillis.size() <= context.settings().seeds().size()) {
+                || sweptPeers.size() <= context.settings().seeds().size()) {
             context.scheduler().schedule(now + SWEEP_INTERVAL_MILLIS, this::sweepDirectory);
         }
     }
@@ -78,24 +93,30 @@ public final class MemberAudit {
 
     private void auditNextPeer(long now) {
         boolean natted = context.settings().addresses().isEmpty();
-        long interval = natted || now - replicator.getLastAppendMillis() < ACTIVE_MILLIS ? 0 : IDLE_INTERVAL_MILLIS;
-        if (now - lastAuditMillis < (context.settings().metered() ? METERED_INTERVAL_MILLIS : interval)
-                || now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
+        boolean metered = context.settings().metered();
+        boolean active = now - replicator.getLastAppendMillis() < ACTIVE_MILLIS;
+        long idleInterval = metered ? METERED_IDLE_INTERVAL_MILLIS : natted ? 0 : IDLE_INTERVAL_MILLIS;
+        boolean idleAuditDue = now - lastIdleAuditMillis >= idleInterval;
+        boolean activeAuditDue = active && (!metered || now - lastAuditMillis >= METERED_ACTIVE_INTERVAL_MILLIS);
+        if ((!idleAuditDue && !activeAuditDue) || now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
             return;
         }
         lastAuditMillis = now;
+        lastIdleAuditMillis = idleAuditDue || !metered ? now : lastIdleAuditMillis;
+        boolean smallRoomsOnly = metered && !idleAuditDue;
         // Members of small rooms come first: there, a few liars can be all of a server's neighbors.
         Set<Peer> members = replicator.getReplicas().stream()
                 .filter(RoomReplica::isJoined)
                 .map(RoomReplica::getMembers)
+                .filter(roomMembers -> !smallRoomsOnly || roomMembers.size() < TreeDissemination.LARGE_ROOM_SIZE)
                 .sorted(Comparator.comparingInt(List::size))
                 .flatMap(List::stream)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        if (natted) {
+        if (natted && !smallRoomsOnly) {
             members.addAll(peers.getDirectory().getPeers());
         }
         members.stream()
-                .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && !peer.isMetered())
+                .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && (!peer.isMetered() || smallRoomsOnly))
                 .filter(peer -> now - peer.getReachableSinceMillis() > 2 * ACTIVE_INTERVAL_MILLIS)
                 .filter(peer -> !peer.getName().equals(context.getServerName()))
                 .min(Comparator.comparingLong(peer -> auditedMillis.getOrDefault(peer, Scheduler.DISTANT_PAST)))

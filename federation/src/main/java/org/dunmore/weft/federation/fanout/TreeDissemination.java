@@ -40,7 +40,7 @@ public final class TreeDissemination implements Dissemination {
     private static final long PROBATION_MILLIS = 300_000;
 
     /** In a larger room, a hostile link across a split would cost so much that lazy links follow a heal at once. */
-    private static final int LARGE_ROOM_SIZE = 16;
+    static final int LARGE_ROOM_SIZE = 16;
 
     private final NodeContext context;
     private final Directory directory;
@@ -171,10 +171,12 @@ public final class TreeDissemination implements Dissemination {
                     || directory.getPeers().size() <= LARGE_ROOM_SIZE;
             failed.forEach(
                     candidate -> dialer.demand(candidate, few ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE));
-        } else if (nearCount < NEIGHBOR_COUNT && !context.settings().metered()) {
+        } else if (nearCount < NEIGHBOR_COUNT) {
             // The top server of a site must find a near candidate before a gap starts to cross from a far one.
             for (Peer candidate : failed) {
-                boolean urgent = nearCount == 0 && candidate.getDistanceClass() == 0;
+                boolean urgent = nearCount == 0
+                        && candidate.getDistanceClass() == 0
+                        && !context.settings().metered();
                 dialer.demand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PROBE);
             }
         }

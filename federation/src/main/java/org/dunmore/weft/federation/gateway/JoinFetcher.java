@@ -93,6 +93,10 @@ public final class JoinFetcher {
         private int reconnectCount;
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
         private final Set<Peer> triedPeers = new HashSet<>();
+
+        /** The tried peers to which no connection opened. */
+        private final Set<Peer> unreachedPeers = new LinkedHashSet<>();
+
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
         private boolean anyForbidden;
@@ -140,6 +144,7 @@ public final class JoinFetcher {
                 finish(null);
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
+                unreachedPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (anyForbidden) {
                 finish(new RemoteFailureException(
@@ -180,6 +185,7 @@ public final class JoinFetcher {
                     > (peer.isUnreachable()
                             ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
                             : CONNECT_TIMEOUT_MILLIS)) {
+                unreachedPeers.add(peer);
                 handleStatus(null);
             } else {
                 peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
@@ -220,13 +226,18 @@ public final class JoinFetcher {
             });
         }
 
-        /** Puts first an untried server that a waiting join names. Returns false if there is none. */
+        /**
+         * Puts first a server that a waiting join names, if it is untried or has become reachable since its attempt.
+         * Returns false if there is none.
+         */
         private boolean preferNamedCandidate() {
+            unreachedPeers.forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.CONNECT));
             Optional<Peer> named = requireNonNull(joinsByRoom.get(roomId)).stream()
                     .flatMap(join -> join.candidateServers.stream())
                     .filter(name -> !name.equals(context.getServerName()))
                     .map(peers.getDirectory()::findPeer)
-                    .filter(peer -> peer != null && !triedPeers.contains(peer))
+                    .filter(peer -> peer != null
+                            && (!triedPeers.contains(peer) || (unreachedPeers.contains(peer) && peer.isConnected())))
                     .findFirst();
             named.ifPresent(peer -> {
                 candidates.remove(peer);
