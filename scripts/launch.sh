@@ -22,7 +22,7 @@ options=(
 )
 
 case ${1-} in
-  demo | cluster | scenario | simulate)
+  demo | scenario | simulate)
     # A pause of the load generator would count as latency of the servers.
     exec "$JAVA_HOME/bin/java" -XX:+UseZGC "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
@@ -42,7 +42,10 @@ esac
 [[ ! -f $cache_file ]] || options=("-XX:AOTCache=$cache_file" "${options[@]}")
 # Freed memory stays resident in each further malloc arena, and in any block below the threshold, which would else grow.
 export MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=262144
-if [[ -n ${WEFT_LAB_MAIN-} ]]; then
+if [[ ${1-} == cluster ]]; then
+  # These commands are short, and the server's options and cache halve their CPU time.
+  options+=(-cp "$lab_classpath" org.dunmore.weft.lab.LabMain)
+elif [[ -n ${WEFT_LAB_MAIN-} ]]; then
   options+=(-cp "$lab_classpath" "$WEFT_LAB_MAIN")
 else
   options+=(-cp "$server_classpath" org.dunmore.weft.server.cli.Main)

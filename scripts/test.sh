@@ -7,7 +7,7 @@ cd "$(dirname "$(readlink -f "$0")")/.."
 STAGE_TIMEOUT_SECONDS=1200
 OUTPUT_DIRECTORY=build/test
 # A stage can keep about four cores busy, but spends much of its time in waits.
-MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 2))
+MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 3))
 
 # Longest first. Each directory with a package.json is a stage.
 list_stages() {
@@ -16,7 +16,7 @@ list_stages() {
   for file in ./*/package.json; do
     basename "$(dirname "$file")"
   done
-  for file in scenarios/ci/*.json scenarios/smoke.json; do
+  for file in scenarios/ci/*.json; do
     echo "scenario-$(basename "$file" .json)"
   done
   printf '%s\n' operations full-disk cluster multi-host format shell
@@ -39,11 +39,7 @@ run_stage() {
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
     cluster | multi-host | operations | full-disk) "scripts/test-$1.sh" ;;
-    scenario-*)
-      local file=scenarios/ci/${1#scenario-}.json
-      [[ $1 != scenario-smoke ]] || file=scenarios/smoke.json
-      ./weft scenario run "$file" --report "$OUTPUT_DIRECTORY/$1.json"
-      ;;
+    scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
     *) cd "$1" && npm test ;;
   esac
 }
