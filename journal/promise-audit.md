@@ -1,0 +1,53 @@
+# The audit of the promises
+
+**Problem.** The tests were written with the code. The audit, by someone who wrote neither, listed the promises
+([docs/promises.md](../docs/promises.md)), looked for those without a test, and ran new fault combinations. All figures are single
+runs on a shared 32-core machine at a load average of 20 to 70.
+
+## What found nothing
+
+| Method | Result |
+|---|---|
+| Seven scenarios in `scenarios/audit/`, at 3601d9e | No violation; slowest awaits 3.9 to 15.1 s |
+| 20 generated scenarios of 16 random faults, 3 to 10 servers, at 520d3f1 | 19 without a violation. One was invalid: it filled a room from a server that was wiped while cut off. Two with hostile servers on a 1 Mbit/s link took 32 and 45 s |
+| Four audit scenarios with a temporary runner patch that adds redactions and seals, and awaits equal digests only | The patch also redacted events that the server did not hold, and the checker reported those 404 responses as `send_failed`. No other check failed (548 redacted and 2,373 void events) |
+| `interop/test_promises.py`: visibility, invites, state sections, redactions and seals across cuts and kills; four seeds | No violation |
+
+## A long transfer collapsed
+
+P4's bound for slow links had no test in which one copy takes over 60 s and each side has several servers. A new one, with 6 + 6
+simulated servers, 600 ms and a gap of 100 s each way, took 1,059 s at 64 kbit/s and 1,474 s at 256 kbit/s. The bound is 160 s.
+
+A frame trace showed two causes. Packs were sized in events, so with large messages a relay's neighbors saw no progress for many
+seconds and grafted across the link. And 50 s after the lazy links opened, all of them started a trial at once. Either way each stream
+slowed, which looked like a stall to the remaining servers, which grafted too.
+
+That first test sent each gap as one burst, which a relay cannot divide. The table uses batches of 25, and gives seconds and copies over
+the link at seed 1. Steps are cumulative; a dash is no convergence in 300 s.
+
+| Step | 256 kbit/s, 100-byte bodies | 256 kbit/s, 1,000 | 64 kbit/s, 1,000 | 2 Mbit/s, 1,000 |
+|---|---|---|---|---|
+| Before | 181, 1.39 | – | – | – |
+| Packs end at a weight of 320 an event (wrong: an ordinary event weighs more), after a pull | – | – | – | 173, 1.10 |
+| Weight 512; a trial ends unless the rate rises by half; a long transfer may pause for 15 s | 183, 1.38 | – | – | 202, 1.41 |
+| Trials of lazy links spread over 100 s | 159, 1.08 | 227, 1.75 | – | 181, 1.16 |
+| Packs end at 192 bytes of content an event; the spread applies only after 256 KiB | 159, 1.08 | 206, 1.53 | 202, 1.51 | 167, 1.05 |
+| A useless trial defers the server's other trials | 159, 1.08 | 185, 1.28 | 202, 1.51 | 167, 1.05 |
+
+One simulated stream used only 60% of the link, so `ContactTest` bounds bytes and the time was checked on real servers:
+`scenarios/audit/long-transfer.json` timed out at 240 s with 15.0 MB over the link at 520d3f1, and took 99.5 s with 5.7 MB afterwards.
+
+The cost: a trickler over a long round trip holds off lazy links for up to 150 s instead of 50, if it delivers over 256 KiB of real
+events. Honest slow links are the common case, and before this they did not heal at all.
+
+## Left open
+
+- Before the fix, a pair at 16 kbit/s and 2 + 2 servers at 32 kbit/s did not converge in 300 s for a 100 s copy. I did not trace them or run them again.
+  By arithmetic a 16,000-byte chunk outlasts the response timeout, which only whole frames reset. Next idea: let any received byte reset it.
+- The burst case was not run again either. A pack with only covering signatures cannot be divided, so its receiver's neighbors still see
+  no progress. Next idea: a relay reports a transfer in progress to its children.
+- Sides that touch through one pair converged in 4 to 6 s with 16 servers, 5 to 11 s with 80 and 24 to 35 s with 150, at 2 probes a
+  second. The rate is now 1.5, so from about 90 absent members a round of probes exceeds 60 s. A rate that grows with the room would
+  fix that, but probes have filled a slow link before.
+- With two hostile servers of ten on a 1 Mbit/s, 300 ms link, a 2.9 s simulated heal took 7 to 33 s under `withhold` and 8 to 41 s under
+  `false_summary` (11 seeds each). That keeps P4, and misses the target of twice the honest time + 5 s.
