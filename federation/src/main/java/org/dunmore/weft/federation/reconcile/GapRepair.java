@@ -47,6 +47,7 @@ final class GapRepair {
 
     private long transferStartMillis;
     private long transferBytes;
+    private int lastPackLength;
     private long lastChunkMillis = Scheduler.DISTANT_PAST;
     private long lastBulkMillis = Scheduler.DISTANT_PAST;
 
@@ -66,6 +67,7 @@ final class GapRepair {
                 transferBytes = 0;
             }
             transferBytes += chunk.bytes().length;
+            lastPackLength = chunk.packLength();
             lastChunkMillis = now;
             if ((now - transferStartMillis) % (HOLD_OFF_MILLIS + HOLD_OFF_PAUSE_MILLIS) < HOLD_OFF_MILLIS
                     || getBulkRate(HOLD_OFF_PAUSE_MILLIS, now) >= FAST_PROGRESS_RATE / 2) {
@@ -168,10 +170,11 @@ final class GapRepair {
 
     private boolean isProgressing(RoomLink link, long now) {
         // A trial slows a long transfer for seconds. If that counted as a stall, every server would add its own stream.
-        boolean isLongTransfer = !link.getPeer().hasShortRoundTrip()
-                && lastChunkMillis - transferStartMillis > SLOT_COUNT * SLOT_MILLIS
-                && now - lastChunkMillis < HOLD_OFF_PAUSE_MILLIS;
-        return isLongTransfer
+        long transferMillis = lastChunkMillis - transferStartMillis;
+        long pauseMillis = transferMillis > SLOT_COUNT * SLOT_MILLIS ? HOLD_OFF_PAUSE_MILLIS : 0;
+        // A relay passes on only whole packs, and one that its source cannot divide may take many seconds.
+        long packMillis = transferBytes == 0 ? 0 : transferMillis * lastPackLength / transferBytes;
+        return (!link.getPeer().hasShortRoundTrip() && now - lastChunkMillis < Math.max(pauseMillis, 2 * packMillis))
                 || getBulkRate(getStallMillis(link), now)
                         >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
     }
