@@ -34,6 +34,10 @@ the link at seed 1. Steps are cumulative; a dash is no convergence in 300 s.
 | Packs end at 192 bytes of content an event; the spread applies only after 256 KiB | 159, 1.08 | 206, 1.53 | 202, 1.51 | 167, 1.05 |
 | A useless trial defers the server's other trials | 159, 1.08 | 185, 1.28 | 202, 1.51 | 167, 1.05 |
 
+A single burst of 100-byte bodies at 256 kbit/s still did not converge in 300 s: each pack of 4,096 took 12 s, and a pause of 6.6 s
+counted as a stall. A gap that arrived in an earlier heal has such packs too. A server now expects the next pack no sooner than twice the
+time that the last one took, and three seeds converge in 175, 218 and 184 s.
+
 One simulated stream used only 60% of the link, so `ContactTest` bounds bytes and the time was checked on real servers:
 `scenarios/audit/long-transfer.json` timed out at 240 s with 15.0 MB over the link at 520d3f1, and took 99.5 s with 5.7 MB afterwards.
 
@@ -42,12 +46,12 @@ events. Honest slow links are the common case, and before this they did not heal
 
 ## Left open
 
-- Before the fix, a pair at 16 kbit/s and 2 + 2 servers at 32 kbit/s did not converge in 300 s for a 100 s copy. I did not trace them or run them again.
-  By arithmetic a 16,000-byte chunk outlasts the response timeout, which only whole frames reset. Next idea: let any received byte reset it.
-- The burst case was not run again either. A pack with only covering signatures cannot be divided, so its receiver's neighbors still see
-  no progress. Next idea: a relay reports a transfer in progress to its children.
+- A pair at 16 kbit/s and 2 + 2 servers at 32 kbit/s do not converge in 300 s for a 100 s copy. I did not trace them. By arithmetic a
+  16,000-byte chunk outlasts the response timeout, which only whole frames reset. Next idea: let any received byte reset it.
+- One burst of 1,000-byte messages at 256 kbit/s, which makes undividable packs of megabytes, did not converge in 300 s before the last
+  change, and was not run after it. Next idea: a relay reports a transfer in progress to its children.
 - Sides that touch through one pair converged in 4 to 6 s with 16 servers, 5 to 11 s with 80 and 24 to 35 s with 150, at 2 probes a
   second. The rate is now 1.5, so from about 90 absent members a round of probes exceeds 60 s. A rate that grows with the room would
   fix that, but probes have filled a slow link before.
 - With two hostile servers of ten on a 1 Mbit/s, 300 ms link, a 2.9 s simulated heal took 7 to 33 s under `withhold` and 8 to 41 s under
-  `false_summary` (11 seeds each). That keeps P4, and misses the target of twice the honest time + 5 s.
+  `false_summary` (11 seeds each). `request_flood` took up to 54 s. That keeps P4, and misses the target of twice the honest time + 5 s.

@@ -70,13 +70,13 @@ class ContactTest {
 
     /**
      * One copy of each side's gap takes 100 s, so every server's announced tips become overdue. The simulated TCP uses
-     * about 60% of this link, so the test bounds the bytes, which P4's time bound limits to the same figure.
+     * about 60% of this link, so the test bounds the bytes, which P4's time bound limits to the same figure. A large
+     * batch reaches the relay in packs that it cannot divide.
      */
     @ParameterizedTest
-    @CsvSource({"64000, 100", "256000, 100", "256000, 1000"})
-    void slowLinkCarriesAtMostOneAndAHalfCopies(int bitsPerSecond, int bodyBytes) {
+    @CsvSource({"64000, 100, 25", "256000, 100, 25", "256000, 1000, 25", "256000, 100, 41700"})
+    void slowLinkCarriesAtMostOneAndAHalfCopies(int bitsPerSecond, int bodyBytes, int batchSize) {
         int sideCount = 6;
-        int batchSize = 25;
         Simulation simulation = new Simulation(1, 2 * sideCount);
         List<SimulatedServer> west = simulation.getServers().subList(0, sideCount);
         List<SimulatedServer> east = simulation.getServers().subList(sideCount, 2 * sideCount);
@@ -95,7 +95,8 @@ class ContactTest {
         EventId westEnd = fixture.sendMessage(0);
         EventId eastEnd = fixture.sendMessage(sideCount);
         simulation.runFor(60_000);
-        long startBytes = simulation.getNetwork().countBytes(west, east);
+        long eastwardBytes = simulation.getNetwork().countBytes(west, east);
+        long westwardBytes = simulation.getNetwork().countBytes(east, west);
         fixture.getNetwork().heal();
         simulation.runUntil(
                 () -> simulation.getServers().stream()
@@ -103,6 +104,9 @@ class ContactTest {
                                 && server.hasEvent(fixture.roomId(), eastEnd)),
                 300_000,
                 () -> "a server lacks the other side's gap");
-        assertThat(simulation.getNetwork().countBytes(west, east) - startBytes).isLessThan(3 * copyBytes / 2);
+        assertThat(simulation.getNetwork().countBytes(west, east) - eastwardBytes)
+                .isLessThan(3 * copyBytes / 2);
+        assertThat(simulation.getNetwork().countBytes(east, west) - westwardBytes)
+                .isLessThan(3 * copyBytes / 2);
     }
 }
