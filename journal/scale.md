@@ -5,7 +5,7 @@
 | 150 servers, baseline | Each server pulled its own copy: 3.7 GB over the cut | One tree for each room ([spanning-tree.md](spanning-tree.md)) |
 | 150 servers, one core each | Clients that read the gap took the core from the import | Bulk `/sync` pauses during an import |
 | 20 servers, satellite | One direction ended seconds after the other | A server subscribes before it serves. 19.4 s became 15.0, 16.5 and 19.8 s, so the gain is uncertain |
-| 150 servers, 500 kbit/s, simulated | Probes, heartbeats and handshakes of 75 servers shared the link with the gap | Upkeep over a long round trip shrinks as the federation grows: 158 s became 80 s |
+| 150 servers, 500 kbit/s, simulated | Probes, heartbeats and handshakes of 75 servers shared the link with the gap | Upkeep over a long round trip shrinks as the federation grows: 158 s became 80 s, and 72 s with one stream for a long transfer |
 | 150 servers, 200 kbit/s, simulated | The same traffic fills the link, and the room does not heal in 300 s | **Open** |
 | 150 servers, 2 Mbit/s | Set-up took 518 s, most of it in convergence after the joins | **Open**, not profiled |
 | 150 servers on 32 cores | 6 to 23 times the permitted bytes crossed the cut | **Open.** Probably a relay that waits for a core looks stalled, and its children graft others. Averaging progress over 6 s should stop that, but would slow the recovery from a paused relay |

@@ -91,3 +91,9 @@ passing seeds took 52.0 s. No safety check failed. All eight missed the 60 s bou
 | 56076 | A join waited on a hostile source although it named an honest one. Probably that one had been tried while unreachable, and is not tried again |
 
 The first three are a conflict between P4 and the 300 bit/s that a metered server may use when idle: one handshake is 80 s of that.
+
+## The second 100,000
+
+At d86e449, **99,995 passed**, again with no safety failure. Three fixes preceded it. A metered server now probes failed neighbors again, and audits
+small rooms every 12 s while it stores events, which costs it up to 2 kbit/s then and nothing when idle. A wiped server behind NAT repeats its call until each
+server has answered. A join returns to a named source that has become reachable. The five remaining seeds all concern a removed server, and were not traced.
