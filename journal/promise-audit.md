@@ -55,3 +55,11 @@ events. Honest slow links are the common case, and before this they did not heal
   fix that, but probes have filled a slow link before.
 - With two hostile servers of ten on a 1 Mbit/s, 300 ms link, a 2.9 s simulated heal took 7 to 33 s under `withhold` and 8 to 41 s under
   `false_summary` (11 seeds each). `request_flood` took up to 54 s. That keeps P4, and misses the target of twice the honest time + 5 s.
+- `long-transfer` took 130.5 s in the last run. One side's gap is 77 s of the link, which gives a bound of 126 s; the runner
+  reported no violation, so its limit is more lenient than that.
+
+## The last run
+
+At 9991982, once each, with no violation. Seconds of the slowest await: `faults` 16.6, `hostile` 5.8, `crash-in-heal` 5.6,
+`asymmetric-cuts` 6.2, `disks-under-load` 3.4, `slow-link` 7.6, `hostile-crashes` 13.6, `hostile-slow-link` 13.6, `metered-camps` 10.8
+and `long-transfer` 130.5. The highest resident memory was 236 MiB.
