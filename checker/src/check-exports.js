@@ -126,13 +126,14 @@ class ExportReader {
 function checkForks(room, run, report) {
   /** @type {Set<object>} */
   const extended = new Set();
+  const judgedOrigins = run.findJudgedOrigins(room.index);
   for (const event of room.events) {
     if (!event.isAccepted) report.addCount("inert_events");
     const predecessor = event.previous ?? event.origin;
     if (extended.has(predecessor)) {
       report.addCount("forks");
-      const server = run.serversByName.get(event.origin.name);
-      if (server?.isHonest && server.diskLosses.length === 0) {
+      const server = judgedOrigins.get(event.origin.name);
+      if (server?.diskLosses.length === 0) {
         const message = `${server.name} forked at sequence ${event.sequence} without a restore or wipe`;
         report.addViolation("honest_fork", { room: room.index, event_id: formatId(event.id) }, message);
       }
@@ -145,11 +146,10 @@ function checkForks(room, run, report) {
 function listExports(run) {
   /** @type {{server: number, path: string}[][]} */
   const exportsByRoom = run.rooms.map(() => []);
-  for (const directory of run.hostDirectories.map((host) => join(host, "exports")).filter(existsSync)) {
-    for (const name of readdirSync(directory).sort()) {
-      const [room, server] = name.split(/[-.]/).map(Number);
-      exportsByRoom[room].push({ server, path: join(directory, name) });
-    }
+  const directory = join(run.hostDirectory, "exports");
+  for (const name of existsSync(directory) ? readdirSync(directory).sort() : []) {
+    const [room, server] = name.split(/[-.]/).map(Number);
+    exportsByRoom[room].push({ server, path: join(directory, name) });
   }
   return exportsByRoom;
 }
@@ -188,6 +188,7 @@ async function readExports(run, signatures, report) {
     const possible = new PossibleModeration(room);
     possibleModeration.push(possible);
     replicas.push(readers.map((reader) => new Replica(room, reader.server, reader.events, possible)));
+    if (files.length === 0) continue;
     checkForks(room, run, report);
     report.addCount("rooms");
     report.addCount("exports", readers.length);

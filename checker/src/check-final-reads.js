@@ -1,5 +1,4 @@
 // Checks the summaries, /state and /messages that servers gave after a converged run.
-import { join } from "node:path";
 import { isDeepStrictEqual } from "node:util";
 import { decodeEventList } from "./check-renderings.js";
 import { hasRedactableContent } from "./client-content.js";
@@ -139,13 +138,13 @@ function checkHistory(context, replica, line, renderings) {
 }
 
 /**
- * @param {Context} context @param {string} hostDirectory @param {Rendering[]} renderings
+ * @param {Context} context @param {Rendering[]} renderings
  * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
  */
-export async function checkFinalReads(context, hostDirectory, renderings, missingLines) {
+export async function checkFinalReads(context, renderings, missingLines) {
   const checks = { summaries: checkSummary, states: checkState, histories: checkHistory };
   for (const [file, checkLine] of Object.entries(checks)) {
-    await readJsonLines(join(hostDirectory, `${file}.jsonl.gz`), (line) => {
+    await readJsonLines(context.run.getPath(file), (line) => {
       missingLines.delete(`${file} ${line.room} ${line.server}`);
       const replica = context.finalReplicas[line.room].get(line.server);
       if (!replica) return;

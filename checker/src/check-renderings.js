@@ -1,5 +1,4 @@
 // Compares each event that a client received with the exported event of the same ID.
-import { join } from "node:path";
 import { isDeepStrictEqual } from "node:util";
 import { getRedactedContent, isOriginalContent } from "./client-content.js";
 import { MEMBER, REDACTION } from "./event-types.js";
@@ -59,11 +58,11 @@ function checkRendering({ report, run, possibleModeration }, line, event, render
   }
 }
 
-/** Returns a host's event table. @param {Context} context @param {string} hostDirectory */
-export async function checkRenderings(context, hostDirectory) {
+/** Returns a host's event table. @param {Context} context */
+export async function checkRenderings(context) {
   /** @type {Rendering[]} */
   const renderings = [];
-  await readJsonLines(join(hostDirectory, "events.jsonl.gz"), (line) => {
+  await readJsonLines(context.run.getPath("events"), (line) => {
     const event = context.eventsById.get(parseEventId(line.event_id));
     const rendering = {
       event,

@@ -17,13 +17,18 @@ import { Run } from "./run.js";
  */
 
 /** "FILE ROOM SERVER" for each line without which a check would pass vacuously. @param {Context} context */
-function listRequiredLines({ finalReplicas }) {
+function listRequiredLines({ run, finalReplicas }) {
   /** @type {Set<string>} */
   const lines = new Set();
-  finalReplicas.forEach((replicas, room) => {
-    for (const [server, replica] of replicas) {
-      const files = ["timelines", "summaries", ...(replica.server === server ? ["states", "histories"] : [])];
-      for (const file of files) lines.add(`${file} ${room} ${server}`);
+  run.finalGroups.forEach((groups, room) => {
+    for (const group of groups.filter((servers) => finalReplicas[room].has(servers[0]))) {
+      // Every host compares its export with the same server's summary, so all hosts are compared with each other.
+      lines.add(`summaries ${room} ${group[0]}`);
+      const historyServers = [group[0], group[(group.length - 1) >> 1], group.at(-1)];
+      for (const server of group.filter((index) => run.servers[index].isLocal)) {
+        const files = ["timelines", "summaries", ...(historyServers.includes(server) ? ["states", "histories"] : [])];
+        for (const file of files) lines.add(`${file} ${room} ${server}`);
+      }
     }
   });
   return lines;
@@ -37,11 +42,9 @@ async function runChecks(directory, report) {
   const context = { run, report, ...exported, finalReplicas: findFinalReplicas(run, exported.replicas, report) };
   const confirmations = await checkSends(context);
   const missingLines = listRequiredLines(context);
-  for (const hostDirectory of run.hostDirectories) {
-    const renderings = await checkRenderings(context, hostDirectory);
-    await checkTimelines(context, hostDirectory, renderings, confirmations, missingLines);
-    await checkFinalReads(context, hostDirectory, renderings, missingLines);
-  }
+  const renderings = await checkRenderings(context);
+  await checkTimelines(context, renderings, confirmations, missingLines);
+  await checkFinalReads(context, renderings, missingLines);
   for (const [file, room, server] of [...missingLines].map((line) => line.split(" "))) {
     report.addViolation("record", { room: Number(room), server: Number(server) }, `${file} has no entry`);
   }

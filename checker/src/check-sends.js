@@ -1,5 +1,4 @@
 // Compares what clients sent with what the exports hold.
-import { join } from "node:path";
 import { isSentContent } from "./client-content.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { formatId, parseEventId } from "./identifiers.js";
@@ -143,14 +142,18 @@ class SendChecker {
   checkUnsentEvents(room) {
     const { run, report } = this.context;
     const matched = this.#matched[room.index];
-    // Set-up converged before the first send, so the first confirmed event depends on all of it.
-    const first = room.events.find(({ index, origin }) => {
-      return matched[index] === 1 && run.serversByName.get(origin.name)?.diskLosses.length === 0;
+    const judgedOrigins = run.findJudgedOrigins(room.index);
+    // Set-up converged before the first send, so the first confirmed event depends on all of it. Of the other
+    // hosts' sends, only messages can be told from set-up.
+    const first = room.events.find(({ index, origin, sender, stateKey }) => {
+      const server = run.serversByName.get(origin.name);
+      const isSend = matched[index] === 1 || (server?.isHonest && sender !== "" && stateKey === null);
+      return isSend && server?.diskLosses.length === 0;
     });
     const setup = first && room.markCausalPast(first.index, new Uint8Array(room.events.length));
     for (const event of room.events) {
       if (matched[event.index] === 1) continue;
-      if (event.sender === "" || !run.serversByName.get(event.origin.name)?.isHonest) continue;
+      if (event.sender === "" || !judgedOrigins.has(event.origin.name)) continue;
       const candidates = this.#unconfirmedSends.get(`${room.index} ${event.sender}`) ?? [];
       const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
       if (matchIndex >= 0) {
@@ -166,9 +169,7 @@ class SendChecker {
 /** Returns the confirmed sends by room, then server. @param {Context} context */
 export async function checkSends(context) {
   const checker = new SendChecker(context);
-  for (const directory of context.run.hostDirectories) {
-    await readJsonLines(join(directory, "sends.jsonl.gz"), (send) => checker.checkSend(send));
-  }
-  for (const room of context.rooms) checker.checkUnsentEvents(room);
+  await readJsonLines(context.run.getPath("sends"), (send) => checker.checkSend(send));
+  for (const room of context.rooms.filter(({ events }) => events.length > 0)) checker.checkUnsentEvents(room);
   return checker.confirmations;
 }

@@ -1,5 +1,4 @@
 // Checks that /sync delivers each event once, after its dependencies, and skips none.
-import { join } from "node:path";
 import { checkDependencies } from "./check-dependencies.js";
 import { decodeEventList } from "./check-renderings.js";
 import { hasRedactableContent } from "./client-content.js";
@@ -104,13 +103,13 @@ function findSegmentStarts({ run, report }, { room, server, gaps, progress }, ev
 }
 
 /**
- * @param {Context} context @param {string} hostDirectory
+ * @param {Context} context
  * @param {import("./check-renderings.js").Rendering[]} table
  * @param {Map<number, import("./check-sends.js").Confirmation[]>[]} confirmations
  * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
  */
-export async function checkTimelines(context, hostDirectory, table, confirmations, missingLines) {
-  await readJsonLines(join(hostDirectory, "timelines.jsonl.gz"), (/** @type {Timeline} */ timeline) => {
+export async function checkTimelines(context, table, confirmations, missingLines) {
+  await readJsonLines(context.run.getPath("timelines"), (/** @type {Timeline} */ timeline) => {
     const { server, progress } = timeline;
     const room = context.rooms[timeline.room];
     const { renderings, eventIndexes } = decodeEventList(context, table, timeline);

@@ -6,7 +6,7 @@ import { join } from "node:path";
 /**
  * @typedef {object} Server
  * @property {string} name
- * @property {number} host
+ * @property {boolean} isLocal Whether it ran on the host of this record.
  * @property {boolean} isHonest
  * @property {Interval[]} outages From a kill or pause to the end of the next start or resume.
  * @property {Interval[]} diskLosses From the snapshot, or -Infinity for a wipe, to the loss of the writes since.
@@ -31,26 +31,44 @@ export class Run {
   /** @param {string} directory */
   constructor(directory) {
     const json = JSON.parse(readFileSync(join(directory, "run.json"), "utf8"));
-    /** @type {string[]} */
-    this.hostDirectories = Array.from({ length: json.host_count }, (_, host) => join(directory, `host-${host}`));
+    this.hostDirectory = join(directory, `host-${json.host_index}`);
     /** @type {number} */
     this.clockErrorMs = json.clock_error_ms;
     /** @type {{room_id: string, servers: number[]}[]} */
     this.rooms = json.rooms;
-    /** @type {number[][][]} */
-    this.finalGroups = json.final_groups;
     /** @type {boolean} */
     this.isConverged = json.converged;
     /** @type {Server[]} */
     this.servers = json.servers.map((/** @type {any} */ { name, host, behavior }) => ({
       name,
-      host,
+      isLocal: host === json.host_index,
       isHonest: behavior === null,
       outages: [],
       diskLosses: [],
     }));
     this.serversByName = new Map(this.servers.map((server) => [server.name, server]));
+    /** By room. Empty for a room without an honest local member, which other hosts check. @type {number[][][]} */
+    this.finalGroups = this.rooms.map(({ servers }, room) =>
+      servers.some((index) => this.servers[index].isLocal && this.servers[index].isHonest)
+        ? json.final_groups[room]
+        : [],
+    );
     this.#readFaults(json.steps);
+  }
+
+  /** The path of one of this host's record files. @param {string} name */
+  getPath(name) {
+    return join(this.hostDirectory, `${name}.jsonl.gz`);
+  }
+
+  /**
+   * The honest servers, by name, whose events in `room` this host answers for: its own, and those outside the room.
+   * @param {number} room
+   */
+  findJudgedOrigins(room) {
+    const members = new Set(this.rooms[room].servers);
+    const servers = this.servers.filter((server, index) => server.isHonest && (server.isLocal || !members.has(index)));
+    return new Map(servers.map((server) => [server.name, server]));
   }
 
   /** @param {{step: {do: string, servers?: string}, start_ms: number, end_ms: number}[]} steps */

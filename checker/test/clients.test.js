@@ -46,6 +46,27 @@ test("the command prints JSON and its exit status tells whether there are violat
 for (const file of ["timelines", "histories", "states", "summaries"]) {
   testRecord(`${file} lacks a server`, ["record"], ({ record }) => record[file].shift());
 }
+
+/** Leaves the record of the host of server 1. */
+function moveServerZeroToAnotherHost(record) {
+  record.run.servers[0].host = 1;
+  for (const file of ["sends", "timelines", "histories", "states"]) {
+    record[file] = record[file].filter((line) => line.server !== 0);
+  }
+  delete record.exports["0-0"];
+}
+for (const [name, expectedChecks, edit] of [
+  ["nothing is wrong", [], () => {}],
+  ["the first server's summary is missing", ["record"], (record) => record.summaries.shift()],
+  ["the first server has more events", ["divergence"], (record) => record.summaries[0].summary.event_count++],
+  ["nobody sent a local message", ["unsent_event"], (record) => record.sends.pop()],
+  ["a local history is missing", ["record"], (record) => record.histories.pop()],
+]) {
+  testRecord(`on one of two hosts, ${name}`, expectedChecks, ({ record }) => {
+    moveServerZeroToAnotherHost(record);
+    edit(record);
+  });
+}
 testRecord("a group has no export", ["record"], ({ record }) => (record.exports = {}));
 
 testRecord("a confirmed message is in no export", ["message_lost"], ({ record, builder }) => {

@@ -161,7 +161,7 @@ export function createSummary(eventCount, tips, state) {
 export function createEmptyRecord(builder) {
   const indexes = builder.servers.map((_, index) => index);
   const run = {
-    host_count: 1,
+    host_index: 0,
     clock_error_ms: 0,
     servers: builder.servers.map(({ name }) => ({ name, host: 0, behavior: null })),
     rooms: [{ room_id: builder.roomId, servers: indexes }],

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -22,8 +23,8 @@ record Checker(Path executable) {
         return new Checker(executable);
     }
 
-    /** Adds the findings on {@code runDirectory} to {@code report}. A checker that fails without listing any is a violation too. */
-    void checkRun(Path runDirectory, ObjectNode report) throws IOException, InterruptedException {
+    /** Returns the findings on this host's record. A checker that fails without listing any is a violation too. */
+    ObjectNode checkRun(Path runDirectory) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(executable.toString(), runDirectory.toString())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
@@ -33,17 +34,31 @@ record Checker(Path executable) {
             JsonNode result = JsonMapper.shared().readTree(output);
             JsonNode violations = result.path("violations");
             if (violations.isArray() && violations.isEmpty() == (exitCode == 0)) {
-                report.withArrayProperty("violations").addAll(violations.values());
-                report.set("checker", ((ObjectNode) result).without("violations"));
-                return;
+                return (ObjectNode) result;
             }
         } catch (JacksonException _) {
             // Reported below with the output.
         }
-        String message = executable + " exited with code " + exitCode + " and printed '" + output.strip() + "'";
-        report.withArrayProperty("violations")
+        ObjectNode result = JsonMapper.shared().createObjectNode();
+        result.putArray("violations")
                 .addObject()
                 .put("check", "checker")
-                .put("message", message);
+                .put("message", executable + " exited with code " + exitCode + " and printed '" + output.strip() + "'");
+        return result;
+    }
+
+    /** Adds each host's violations to {@code report}, and the sums of their counts. */
+    static void addFindings(List<ObjectNode> findingsByHost, ObjectNode report) {
+        for (int host = 0; host < findingsByHost.size(); host++) {
+            ObjectNode findings = findingsByHost.get(host);
+            for (JsonNode violation : findings.required("violations")) {
+                report.withArrayProperty("violations").add(((ObjectNode) violation).put("host", host));
+            }
+            for (String field : List.of("violation_counts", "counts")) {
+                ObjectNode sums = report.withObjectProperty("checker").withObjectProperty(field);
+                findings.path(field)
+                        .forEachEntry((name, count) -> sums.put(name, sums.path(name).asLong(0) + count.asLong()));
+            }
+        }
     }
 }

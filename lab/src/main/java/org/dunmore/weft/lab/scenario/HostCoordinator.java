@@ -1,14 +1,11 @@
 package org.dunmore.weft.lab.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,8 +19,8 @@ import java.util.regex.Pattern;
 import org.dunmore.weft.lab.load.RunClock;
 
 /**
- * Host 0's HTTP service for the runners of a multi-host run. It takes barrier values and record files, and tells the
- * time. It never tells a runner what to do.
+ * Host 0's HTTP service for the runners of a multi-host run. It takes barrier values and tells the time.
+ * It never tells a runner what to do.
  */
 final class HostCoordinator implements AutoCloseable {
     /** A runner asks for the time every second, so one that is silent for this long has ended. */
@@ -31,19 +28,17 @@ final class HostCoordinator implements AutoCloseable {
 
     private static final int MAX_VALUE_BYTES = 64 << 20;
     private static final Pattern PATH =
-            Pattern.compile("/(\\d{1,4})/(clock|gather|abort|files/((?:exports/)?[a-z0-9-]+\\.jsonl\\.gz))");
+            Pattern.compile("/(\\d{1,4})/(clock|gather|abort)");
 
     private final int hostCount;
-    private final Path runDirectory;
     private final RunClock clock;
     private final HttpServer server;
     private final Map<Integer, Long> lastContactMicros = new HashMap<>();
     private final Map<Integer, String> values = new TreeMap<>();
     private CompletableFuture<byte[]> barrier = new CompletableFuture<>();
 
-    HostCoordinator(InetSocketAddress address, int hostCount, Path runDirectory, RunClock clock) throws IOException {
+    HostCoordinator(InetSocketAddress address, int hostCount, RunClock clock) throws IOException {
         this.hostCount = hostCount;
-        this.runDirectory = runDirectory;
         this.clock = clock;
         // Otherwise Nagle's algorithm holds each response body until the headers are acknowledged.
         System.setProperty("sun.net.httpserver.nodelay", "true");
@@ -76,19 +71,13 @@ final class HostCoordinator implements AutoCloseable {
                     "path " + exchange.getRequestURI() + " is not part of a run on " + hostCount + " hosts");
         }
         int host = Integer.parseInt(path.group(1));
-        if (path.group(3) != null) {
-            Path file = runDirectory.resolve("host-" + host).resolve(path.group(3));
-            Files.createDirectories(requireNonNull(file.getParent()));
-            Files.copy(exchange.getRequestBody(), file);
-        } else {
-            String body = new String(exchange.getRequestBody().readNBytes(MAX_VALUE_BYTES), UTF_8);
-            switch (path.group(2)) {
-                case "gather" -> {
-                    return addValue(host, body).join();
-                }
-                case "abort" -> abortRun("host " + host + " failed: " + body);
-                default -> recordContact(host);
+        String body = new String(exchange.getRequestBody().readNBytes(MAX_VALUE_BYTES), UTF_8);
+        switch (path.group(2)) {
+            case "gather" -> {
+                return addValue(host, body).join();
             }
+            case "abort" -> abortRun("host " + host + " failed: " + body);
+            default -> recordContact(host);
         }
         return Long.toString(clock.getMicros()).getBytes(UTF_8);
     }

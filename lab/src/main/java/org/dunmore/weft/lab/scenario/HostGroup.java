@@ -9,8 +9,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -19,7 +17,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
 import org.dunmore.weft.lab.load.RunClock;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,13 +47,13 @@ final class HostGroup implements AutoCloseable {
     private volatile long clockErrorMicros;
     private volatile boolean isClosed;
 
-    HostGroup(List<String> hosts, int hostIndex, int port, Path runDirectory, RunClock clock) throws IOException {
+    HostGroup(List<String> hosts, int hostIndex, int port, RunClock clock) throws IOException {
         this.hostIndex = hostIndex;
         this.clock = clock;
         hostCount = Math.max(1, hosts.size());
         baseUrl = hostCount == 1 ? "" : "http://" + hosts.getFirst() + ":" + port + "/" + hostIndex + "/";
         coordinator = hostCount > 1 && hostIndex == 0
-                ? new HostCoordinator(new InetSocketAddress(hosts.getFirst(), port), hostCount, runDirectory, clock)
+                ? new HostCoordinator(new InetSocketAddress(hosts.getFirst(), port), hostCount, clock)
                 : null;
     }
 
@@ -104,10 +101,6 @@ final class HostGroup implements AutoCloseable {
         }
     }
 
-    int getHostCount() {
-        return hostCount;
-    }
-
     boolean isFirstHost() {
         return hostIndex == 0;
     }
@@ -137,18 +130,6 @@ final class HostGroup implements AutoCloseable {
     /** Waits for all hosts, and returns the time at which the last arrived. */
     long awaitBarrier() throws IOException {
         return Collections.max(gatherValues(clock.getMicros(), Long.class));
-    }
-
-    /** Copies this host's record files into host 0's run directory. */
-    void uploadRecord(Path hostDirectory) throws IOException {
-        if (hostIndex > 0) {
-            try (Stream<Path> paths = Files.walk(hostDirectory)) {
-                for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                    sendRequest(
-                            "files/" + hostDirectory.relativize(file), BodyPublishers.ofFile(file), BARRIER_TIMEOUT);
-                }
-            }
-        }
     }
 
     /** Makes the other hosts' barriers fail with the message of {@code failure}. */

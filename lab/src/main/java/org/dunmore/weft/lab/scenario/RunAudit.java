@@ -7,15 +7,20 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.dunmore.weft.lab.cluster.ServerEndpoint;
+import java.util.stream.Stream;
+import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.EventTable;
 import org.dunmore.weft.lab.load.RecordFile;
 import org.dunmore.weft.lab.load.ResponseBody;
@@ -24,21 +29,31 @@ import org.dunmore.weft.lab.matrix.MatrixClient;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 
-/** Reads summaries, histories, states and exports back from this host's servers into the run record. */
+/**
+ * Reads summaries, histories, states and exports back into this host's run record. The record is complete for the rooms
+ * of this host's honest servers, so that all hosts can run the checker at once.
+ */
 final class RunAudit {
-    private static final int HISTORY_SERVER_COUNT = 3;
     private static final int SECOND_EXPORT_ROOM_INTERVAL = 10;
     private static final int PAGE_EVENT_COUNT = 1000;
     private static final int MAX_CONCURRENT_READS = 16;
 
     record Replica(int room, int server) {}
 
-    private record Read(int room, int server, boolean includesHistory, boolean includesExport) {}
+    private enum Resource {
+        EXPORT,
+        HISTORY,
+        SUMMARY
+    }
+
+    /** The first of {@code servers} that holds the room is read. */
+    private record Read(Resource resource, int room, List<Integer> servers) {}
 
     private final RunContext context;
     private final EventTable table;
     private final Path directory;
-    private final Collection<Replica> absentReplicas = new ConcurrentLinkedQueue<>();
+    private final Set<Replica> absentReplicas = ConcurrentHashMap.newKeySet();
+    private final Set<Replica> exportedReplicas = ConcurrentHashMap.newKeySet();
 
     RunAudit(RunContext context, EventTable table, Path directory) {
         this.context = context;
@@ -53,29 +68,10 @@ final class RunAudit {
                 RecordFile histories = new RecordFile(directory, "histories");
                 RecordFile states = new RecordFile(directory, "states")) {
             Tasks.processItems(listReads(roomGroups), MAX_CONCURRENT_READS, read -> {
-                ServerEndpoint server = context.accounts().getServer(read.server);
-                String roomId = context.accounts().getRoomId(read.room);
                 try {
-                    Optional<JsonNode> summary = context.admin().findSummary(server, roomId);
-                    if (summary.isEmpty()) {
-                        absentReplicas.add(new Replica(read.room, read.server));
-                        return;
-                    }
-                    summaries.writeRecord(Map.of("server", read.server, "room", read.room, "summary", summary.get()));
-                    if (read.includesHistory) {
-                        MatrixClient reader = context.accounts().getReader(read.server);
-                        writeEvents(histories, read, readHistory(reader, roomId));
-                        writeEvents(states, read, readState(reader, roomId));
-                    }
-                    if (read.includesExport) {
-                        try (InputStream lines = context.admin().openExport(server, roomId);
-                                RecordFile file =
-                                        new RecordFile(directory.resolve("exports"), read.room + "-" + read.server)) {
-                            file.copyLines(lines);
-                        }
-                    }
+                    readFirstReplica(read, summaries, histories, states);
                 } catch (IOException | CompletionException exception) {
-                    problems.add("reading room " + read.room + " from server " + read.server + " failed: " + exception);
+                    problems.add(read + " failed: " + exception);
                 }
             });
         }
@@ -95,27 +91,78 @@ final class RunAudit {
                 .toList();
     }
 
-    /** Histories come from a group's first, last and middle server, which are usually on different sides of a cut. */
     private List<Read> listReads(List<List<List<Integer>>> roomGroups) {
+        Accounts accounts = context.accounts();
+        Set<Integer> localServers = Set.copyOf(accounts.listHonestLocalServers());
         List<Read> reads = new ArrayList<>();
         for (DigestComparison.Group group : DigestComparison.listGroups(roomGroups)) {
-            int lastIndex = group.servers().size() - 1;
-            for (int index = 0; index <= lastIndex; index++) {
-                boolean includesHistory =
-                        index == 0 || index == lastIndex || index == lastIndex / (HISTORY_SERVER_COUNT - 1);
-                boolean includesExport =
-                        index == 0 || (index == lastIndex && group.room() % SECOND_EXPORT_ROOM_INTERVAL == 0);
-                reads.add(new Read(group.room(), group.servers().get(index), includesHistory, includesExport));
+            if (!Collections.disjoint(
+                    localServers, context.getRooms().get(group.room()).servers())) {
+                reads.addAll(listGroupReads(group.room(), group.servers(), accounts::isLocal));
             }
         }
-        reads.removeIf(read -> !context.accounts().isLocal(read.server));
+        reads.sort(Comparator.comparing(Read::resource));
         return reads;
     }
 
-    private static void writeEvents(RecordFile file, Read read, List<EventTable.Entry> events) {
+    /** Histories come from a group's first, last and middle server, which are usually on different sides of a cut. */
+    private static List<Read> listGroupReads(int room, List<Integer> servers, IntPredicate isLocal) {
+        List<Integer> localFirst = servers.stream()
+                .sorted(Comparator.comparing(server -> !isLocal.test(server)))
+                .toList();
+        List<Read> reads = new ArrayList<>(List.of(new Read(Resource.EXPORT, room, localFirst)));
+        int lastServer = servers.getLast();
+        if (room % SECOND_EXPORT_ROOM_INTERVAL == 0 && isLocal.test(lastServer) && localFirst.getFirst() != lastServer) {
+            reads.add(new Read(Resource.EXPORT, room, List.of(lastServer)));
+        }
+        Stream.of(servers.getFirst(), servers.get((servers.size() - 1) / 2), lastServer)
+                .distinct()
+                .filter(isLocal::test)
+                .forEach(server -> reads.add(new Read(Resource.HISTORY, room, List.of(server))));
+        servers.stream()
+                .filter(server -> isLocal.test(server) || server.equals(servers.getFirst()))
+                .forEach(server -> reads.add(new Read(Resource.SUMMARY, room, List.of(server))));
+        return reads;
+    }
+
+    private void readFirstReplica(Read read, RecordFile summaries, RecordFile histories, RecordFile states)
+            throws IOException, InterruptedException {
+        String roomId = context.accounts().getRoomId(read.room);
+        for (int server : read.servers) {
+            Replica replica = new Replica(read.room, server);
+            Optional<JsonNode> summary =
+                    context.admin().findSummary(context.accounts().getServer(server), roomId);
+            if (summary.isEmpty()) {
+                absentReplicas.add(replica);
+                continue;
+            }
+            switch (read.resource) {
+                case EXPORT -> copyExport(replica, roomId);
+                case HISTORY -> {
+                    MatrixClient reader = context.accounts().getReader(server);
+                    writeEvents(histories, replica, readHistory(reader, roomId));
+                    writeEvents(states, replica, readState(reader, roomId));
+                }
+                case SUMMARY ->
+                    summaries.writeRecord(Map.of("server", server, "room", read.room, "summary", summary.get()));
+            }
+            return;
+        }
+    }
+
+    private void copyExport(Replica replica, String roomId) throws IOException, InterruptedException {
+        if (exportedReplicas.add(replica)) {
+            try (InputStream lines = context.admin().openExport(context.accounts().getServer(replica.server), roomId);
+                    RecordFile file = new RecordFile(directory.resolve("exports"), replica.room + "-" + replica.server)) {
+                file.copyLines(lines);
+            }
+        }
+    }
+
+    private static void writeEvents(RecordFile file, Replica replica, List<EventTable.Entry> events) {
         IntList indexes = IntArrayList.toList(events.stream().mapToInt(EventTable.Entry::index));
         file.writeRecord(Map.of(
-                "server", read.server, "room", read.room, "event_index_deltas", RecordFile.encodeDeltas(indexes)));
+                "server", replica.server, "room", replica.room, "event_index_deltas", RecordFile.encodeDeltas(indexes)));
     }
 
     private List<EventTable.Entry> readHistory(MatrixClient reader, String roomId) throws IOException {

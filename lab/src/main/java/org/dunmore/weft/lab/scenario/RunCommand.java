@@ -90,10 +90,8 @@ final class RunCommand implements Callable<Integer> {
         Path directory = Files.createTempDirectory("weft-run-");
         System.out.println("run directory " + directory);
 
-        ObjectNode report = runScenario(scenario, directory, syncClientsPerServer);
+        ObjectNode report = runScenario(scenario, checker, directory, syncClientsPerServer);
         if (scenario.cluster().hostIndex == 0) {
-            System.out.println("checking the promises");
-            checker.checkRun(directory, report);
             JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(reportFile, report);
         }
         JsonNode violations = report.required("violations");
@@ -140,10 +138,10 @@ final class RunCommand implements Callable<Integer> {
         return syncClients.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(syncClients);
     }
 
-    private ObjectNode runScenario(Scenario scenario, Path directory, int syncClientsPerServer) throws IOException {
+    private ObjectNode runScenario(Scenario scenario, Checker checker, Path directory, int syncClientsPerServer) throws IOException, InterruptedException {
         ClusterSpec spec = scenario.cluster();
         RunClock clock = new RunClock();
-        try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, directory, clock)) {
+        try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, clock)) {
             group.connectToCoordinator();
             try {
                 String settings = scenario.source() + " " + hosts;
@@ -151,6 +149,7 @@ final class RunCommand implements Callable<Integer> {
                     throw new IllegalArgumentException("the hosts have different scenario files or --hosts");
                 }
                 long startMicros = group.awaitBarrier();
+                ObjectNode report;
                 try (Cluster cluster = Cluster.launch(spec, directory.resolve("cluster"));
                         Accounts accounts =
                                 new Accounts(scenario.population(), cluster.getServers(), spec.listLocalIndexes());
@@ -158,12 +157,15 @@ final class RunCommand implements Callable<Integer> {
                     RunContext context = new RunContext(scenario, cluster, group, clock, accounts, admin);
                     context.printProgress("started " + spec.listLocalIndexes().size() + " servers");
                     try {
-                        return new ScenarioRun(context, directory).runScenario(startMicros, syncClientsPerServer);
+                        report = new ScenarioRun(context, directory).runScenario(startMicros, syncClientsPerServer);
                     } catch (IllegalStateException | CompletionException exception) {
                         String crashes = String.join("\n", cluster.describeCrashes());
                         throw new IOException((exception.getMessage() + "\n" + crashes).strip(), exception);
                     }
                 }
+                System.out.println("checking the promises");
+                Checker.addFindings(group.gatherValues(checker.checkRun(directory), ObjectNode.class), report);
+                return report;
             } catch (IOException | RuntimeException exception) {
                 group.reportFailure(exception);
                 throw exception;

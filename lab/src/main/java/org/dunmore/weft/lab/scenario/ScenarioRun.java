@@ -44,7 +44,7 @@ final class ScenarioRun {
         report = new RunReport(context);
     }
 
-    /** Returns the report without the checker's violations. Host 0 then holds the whole run record. */
+    /** Returns the report without the checker's violations. The run directory then holds this host's record. */
     ObjectNode runScenario(long startMicros, int syncClientsPerServer) throws IOException {
         Scenario scenario = context.scenario();
         Accounts accounts = context.accounts();
@@ -98,7 +98,6 @@ final class ScenarioRun {
                 }
             }
         }
-        context.hosts().uploadRecord(hostDirectory);
         report.addViolations(
                 "crash", context.hosts().gatherElements(context.cluster().describeCrashes(), String[].class));
         report.addViolations("read", context.hosts().gatherElements(problems, String[].class));
@@ -120,7 +119,7 @@ final class ScenarioRun {
         Accounts accounts = context.accounts();
         ClusterSpec spec = context.scenario().cluster();
         ObjectNode run = MatrixClient.createObject()
-                .put("host_count", context.hosts().getHostCount())
+                .put("host_index", spec.hostIndex)
                 .put("converged", executor.isConverged())
                 .set("clock_error_ms", clockErrorMs)
                 .set("scenario", context.scenario().source())

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,13 +14,9 @@ import org.dunmore.weft.lab.load.Tasks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class HostGroupTest {
     private static final List<Integer> INDEXES = List.of(0, 1, 2);
-
-    @TempDir
-    Path directory;
 
     private final List<HostGroup> groups = new ArrayList<>();
     private final List<RunClock> clocks = new ArrayList<>();
@@ -39,7 +33,6 @@ class HostGroupTest {
                     Collections.nCopies(3, "127.0.0.1"),
                     index,
                     port,
-                    directory.resolve("run-" + index),
                     clocks.get(index)));
             groups.get(index).connectToCoordinator();
         }
@@ -75,17 +68,5 @@ class HostGroupTest {
     void failureOfOneHostEndsTheBarriersOfTheOthers() {
         groups.get(2).reportFailure(new IOException("disk full"));
         assertThatThrownBy(groups.get(1)::awaitBarrier).hasMessage("host 2 failed: disk full");
-    }
-
-    @Test
-    void uploadsOnlyRecordFiles() throws IOException {
-        Path exports = Files.createDirectories(directory.resolve("run-1/host-1/exports"));
-        Files.writeString(exports.resolve("0-5.jsonl.gz"), "data");
-        groups.get(1).uploadRecord(exports.getParent());
-        assertThat(directory.resolve("run-0/host-1/exports/0-5.jsonl.gz")).hasContent("data");
-
-        Path other = Files.createDirectories(directory.resolve("other"));
-        Files.writeString(other.resolve("run.json"), "{}");
-        assertThatThrownBy(() -> groups.get(1).uploadRecord(other)).hasMessageContaining("is not part of a run");
     }
 }
