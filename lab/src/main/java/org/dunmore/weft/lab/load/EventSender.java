@@ -122,6 +122,7 @@ public final class EventSender {
                 }
                 gapMeter.recordEvent(
                         request.room,
+                        server,
                         request.content.has("body")
                                 ? request.content.path("body").asString()
                                 : request.content.toString());

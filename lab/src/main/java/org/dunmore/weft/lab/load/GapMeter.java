@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Measures the events that this host's servers confirmed in rooms that a cut divided. Thread-safe. */
 public final class GapMeter {
@@ -18,13 +22,15 @@ public final class GapMeter {
      *
      * @param liveEventCount the events confirmed in the straddling rooms while they were not divided
      * @param straddlingRoomCount the rooms that were divided at some time
+     * @param origins the part of the missing events that each server confirmed
      */
     public record Gap(
             long missingEventCount,
             long bodyBytes,
             long compressedBodyBytes,
             long liveEventCount,
-            int straddlingRoomCount) {
+            int straddlingRoomCount,
+            List<Origin> origins) {
         private static final int COPY_BYTES_PER_EVENT = 18;
         private static final double PERMITTED_COPIES = 1.25;
         private static final int PERMITTED_BYTES_PER_ROOM = 5000;
@@ -35,6 +41,16 @@ public final class GapMeter {
             return compressedBodyBytes + COPY_BYTES_PER_EVENT * missingEventCount;
         }
 
+        /** Returns the part of {@link #getCopyBytes} that did not originate on {@code servers}. All text compresses alike. */
+        public double getCopyBytesFromOutside(Set<Integer> servers) {
+            double compressionRatio = (double) compressedBodyBytes / Math.max(1, bodyBytes);
+            return origins.stream()
+                    .filter(origin -> !servers.contains(origin.server))
+                    .mapToDouble(
+                            origin -> compressionRatio * origin.bodyBytes + COPY_BYTES_PER_EVENT * origin.eventCount)
+                    .sum();
+        }
+
         /** Returns the limit on the bytes over a healed link. */
         public double getPermittedBytes() {
             return PERMITTED_COPIES * getCopyBytes()
@@ -43,7 +59,15 @@ public final class GapMeter {
         }
     }
 
+    /** One server's part of a gap. {@code bodyBytes} is before compression. */
+    public record Origin(int server, long eventCount, long bodyBytes) {
+        private Origin addEvents(Origin other) {
+            return new Origin(server, eventCount + other.eventCount, bodyBytes + other.bodyBytes);
+        }
+    }
+
     private final Population population;
+    private final Map<Integer, Origin> origins = new TreeMap<>();
     private final ByteArrayOutputStream block = new ByteArrayOutputStream();
     private final BitSet dividedRooms = new BitSet();
     private final BitSet straddlingRooms = new BitSet();
@@ -63,10 +87,12 @@ public final class GapMeter {
         straddlingRooms.or(dividedRooms);
     }
 
-    public synchronized void recordEvent(int room, String body) {
+    public synchronized void recordEvent(int room, int server, String body) {
         if (dividedRooms.get(room)) {
             missingEventCount++;
-            block.writeBytes((body + "\n").getBytes(UTF_8));
+            byte[] line = (body + "\n").getBytes(UTF_8);
+            block.writeBytes(line);
+            origins.merge(server, new Origin(server, 1, line.length), Origin::addEvents);
         } else if (straddlingRooms.get(room)) {
             liveEventCount++;
         }
@@ -82,10 +108,16 @@ public final class GapMeter {
         compressBlock(1);
         synchronized (this) {
             Gap gap = new Gap(
-                    missingEventCount, bodyBytes, compressedBodyBytes, liveEventCount, straddlingRooms.cardinality());
+                    missingEventCount,
+                    bodyBytes,
+                    compressedBodyBytes,
+                    liveEventCount,
+                    straddlingRooms.cardinality(),
+                    List.copyOf(origins.values()));
             if (dividedRooms.isEmpty()) {
                 missingEventCount = bodyBytes = compressedBodyBytes = liveEventCount = 0;
                 straddlingRooms.clear();
+                origins.clear();
             }
             return gap;
         }

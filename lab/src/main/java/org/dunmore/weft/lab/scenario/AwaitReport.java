@@ -1,9 +1,12 @@
 package org.dunmore.weft.lab.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.lab.scenario.RunContext.convertToSeconds;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.matrix.MatrixClient;
@@ -43,15 +46,23 @@ record AwaitReport(
                 sumGaps(GapMeter.Gap::bodyBytes),
                 sumGaps(GapMeter.Gap::compressedBodyBytes),
                 sumGaps(GapMeter.Gap::liveEventCount),
-                hosts.getFirst().gap.straddlingRoomCount());
+                hosts.getFirst().gap.straddlingRoomCount(),
+                hosts.stream().flatMap(host -> host.gap.origins().stream()).toList());
     }
 
-    /** Describes how the await broke P4's time bound, if it did. The slowest link is assumed to carry the whole gap. */
-    Optional<String> describeLateConvergence(List<Link> links) {
-        double boundSeconds = links.stream()
-                .mapToDouble(link -> SLOW_LINK_FACTOR * getGap().getCopyBytes() * 8 / (link.megabitsPerSecond() * 1e6)
-                        + SLOW_LINK_EXTRA_SECONDS)
-                .reduce(PROMISED_SECONDS, Math::max);
+    /** Describes how the await broke P4's time bound, if it did. {@code sites} has the servers of each end of a link. */
+    Optional<String> describeLateConvergence(List<Link> links, Map<String, Set<Integer>> sites) {
+        GapMeter.Gap gap = getGap();
+        double boundSeconds = PROMISED_SECONDS;
+        for (Link link : links) {
+            // Each direction has the link's rate, and is assumed to carry all that the site at its end did not send.
+            for (String site : List.of(link.firstSite(), link.secondSite())) {
+                double copySeconds = gap.getCopyBytesFromOutside(requireNonNull(sites.get(site)))
+                        * 8
+                        / (link.megabitsPerSecond() * 1e6);
+                boundSeconds = Math.max(boundSeconds, SLOW_LINK_FACTOR * copySeconds + SLOW_LINK_EXTRA_SECONDS);
+            }
+        }
         return getSeconds() > boundSeconds && servers.endMicros() - stepStartMicros > FIRST_POLL_MICROS
                 ? Optional.of("step %d converged in %.1f s, expected at most %.1f s"
                         .formatted(stepIndex, getSeconds(), boundSeconds))

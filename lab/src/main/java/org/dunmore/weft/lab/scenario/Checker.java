@@ -57,7 +57,8 @@ record Checker(Path executable) {
             for (String field : List.of("violation_counts", "counts")) {
                 ObjectNode sums = report.withObjectProperty("checker").withObjectProperty(field);
                 findings.path(field)
-                        .forEachEntry((name, count) -> sums.put(name, sums.path(name).asLong(0) + count.asLong()));
+                        .forEachEntry(
+                                (name, count) -> sums.put(name, sums.path(name).asLong(0) + count.asLong()));
             }
         }
     }

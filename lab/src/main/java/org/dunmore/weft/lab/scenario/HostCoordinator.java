@@ -27,8 +27,7 @@ final class HostCoordinator implements AutoCloseable {
     private static final long SILENCE_TIMEOUT_MICROS = 60_000_000;
 
     private static final int MAX_VALUE_BYTES = 64 << 20;
-    private static final Pattern PATH =
-            Pattern.compile("/(\\d{1,4})/(clock|gather|abort)");
+    private static final Pattern PATH = Pattern.compile("/(\\d{1,4})/(clock|gather|abort)");
 
     private final int hostCount;
     private final RunClock clock;

@@ -112,7 +112,9 @@ final class RunAudit {
                 .toList();
         List<Read> reads = new ArrayList<>(List.of(new Read(Resource.EXPORT, room, localFirst)));
         int lastServer = servers.getLast();
-        if (room % SECOND_EXPORT_ROOM_INTERVAL == 0 && isLocal.test(lastServer) && localFirst.getFirst() != lastServer) {
+        if (room % SECOND_EXPORT_ROOM_INTERVAL == 0
+                && isLocal.test(lastServer)
+                && localFirst.getFirst() != lastServer) {
             reads.add(new Read(Resource.EXPORT, room, List.of(lastServer)));
         }
         Stream.of(servers.getFirst(), servers.get((servers.size() - 1) / 2), lastServer)
@@ -152,8 +154,10 @@ final class RunAudit {
 
     private void copyExport(Replica replica, String roomId) throws IOException, InterruptedException {
         if (exportedReplicas.add(replica)) {
-            try (InputStream lines = context.admin().openExport(context.accounts().getServer(replica.server), roomId);
-                    RecordFile file = new RecordFile(directory.resolve("exports"), replica.room + "-" + replica.server)) {
+            try (InputStream lines =
+                            context.admin().openExport(context.accounts().getServer(replica.server), roomId);
+                    RecordFile file =
+                            new RecordFile(directory.resolve("exports"), replica.room + "-" + replica.server)) {
                 file.copyLines(lines);
             }
         }
@@ -162,7 +166,12 @@ final class RunAudit {
     private static void writeEvents(RecordFile file, Replica replica, List<EventTable.Entry> events) {
         IntList indexes = IntArrayList.toList(events.stream().mapToInt(EventTable.Entry::index));
         file.writeRecord(Map.of(
-                "server", replica.server, "room", replica.room, "event_index_deltas", RecordFile.encodeDeltas(indexes)));
+                "server",
+                replica.server,
+                "room",
+                replica.room,
+                "event_index_deltas",
+                RecordFile.encodeDeltas(indexes)));
     }
 
     private List<EventTable.Entry> readHistory(MatrixClient reader, String roomId) throws IOException {

@@ -138,7 +138,8 @@ final class RunCommand implements Callable<Integer> {
         return syncClients.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(syncClients);
     }
 
-    private ObjectNode runScenario(Scenario scenario, Checker checker, Path directory, int syncClientsPerServer) throws IOException, InterruptedException {
+    private ObjectNode runScenario(Scenario scenario, Checker checker, Path directory, int syncClientsPerServer)
+            throws IOException, InterruptedException {
         ClusterSpec spec = scenario.cluster();
         RunClock clock = new RunClock();
         try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, clock)) {

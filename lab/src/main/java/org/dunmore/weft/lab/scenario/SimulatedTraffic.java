@@ -219,7 +219,7 @@ final class SimulatedTraffic {
         List<EventBody> bodies = new ArrayList<>();
         while (bodies.size() < count) {
             String body = text.generateBody(simulation.getRandom());
-            gapMeter.recordEvent(room.index(), body);
+            gapMeter.recordEvent(room.index(), server, body);
             bodies.add(user.createBody(
                     EventTypes.MESSAGE,
                     null,

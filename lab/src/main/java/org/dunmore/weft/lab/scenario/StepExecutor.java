@@ -342,7 +342,11 @@ final class StepExecutor {
         if (problems.isEmpty()) {
             report.addViolations(
                     "P4",
-                    await.describeLateConvergence(context.scenario().links()).stream()
+                    await
+                            .describeLateConvergence(
+                                    context.scenario().links(),
+                                    context.scenario().cluster().sites)
+                            .stream()
                             .toList());
             context.printProgress("servers converged in %.3f s, clients caught up in %.3f s"
                     .formatted(await.getSeconds(), convertToSeconds(clientsEndMicros - await.clockStartMicros())));

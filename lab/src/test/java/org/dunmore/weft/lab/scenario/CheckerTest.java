@@ -42,7 +42,8 @@ class CheckerTest {
         Checker.addFindings(
                 List.of(
                         parseObject("{'violations': [], 'counts': {'events': 3000000000}}"),
-                        parseObject("{'violations': [{'check': 'a'}], 'violation_counts': {'a': 4}, 'counts': {'events': 1}}")),
+                        parseObject(
+                                "{'violations': [{'check': 'a'}], 'violation_counts': {'a': 4}, 'counts': {'events': 1}}")),
                 report);
         assertThat(parseObject(report.toString())).isEqualTo(parseObject("""
                 {'violations': [{'check': 'a', 'host': 1}],

@@ -29,11 +29,7 @@ class HostGroupTest {
         }
         for (int index : INDEXES) {
             clocks.add(new RunClock());
-            groups.add(new HostGroup(
-                    Collections.nCopies(3, "127.0.0.1"),
-                    index,
-                    port,
-                    clocks.get(index)));
+            groups.add(new HostGroup(Collections.nCopies(3, "127.0.0.1"), index, port, clocks.get(index)));
             groups.get(index).connectToCoordinator();
         }
     }
