@@ -2,20 +2,16 @@
 import { existsSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { CertificateStore } from "./certificates.js";
-import { decodeEvent } from "./event-encoding.js";
-import { computeId, formatId } from "./identifiers.js";
-import { readJsonLines } from "./json-lines.js";
+import { getExportedEvent } from "./decode-export.js";
+import { formatId } from "./identifiers.js";
 import { PossibleModeration } from "./moderation.js";
 import { Replica } from "./replica.js";
 import { ExportError } from "./report.js";
 import { Room } from "./room.js";
-import { SignatureQueue } from "./signature-queue.js";
 
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
 /** @typedef {import("./run.js").Run} Run */
 /** @typedef {import("./report.js").Report} Report */
-
-const MAX_CONTENT_BYTES = 65536;
 
 class ExportReader {
   /** In the export's order. @type {RoomEvent[]} */
@@ -25,39 +21,41 @@ class ExportReader {
   /** @type {Map<string, import("./certificates.js").Origin>} */
   #origins = new Map();
 
-  /** @param {Room} room @param {number} server @param {CertificateStore} certificates @param {SignatureQueue} signatures @param {Report} report */
-  constructor(room, server, certificates, signatures, report) {
+  #isMalformed = false;
+
+  /** @param {Room} room @param {{server: number, path: string}} file @param {CertificateStore} certificates @param {Report} report */
+  constructor(room, { server, path }, certificates, report) {
     this.room = room;
     this.server = server;
+    this.path = path;
     this.certificates = certificates;
-    this.signatures = signatures;
     this.report = report;
   }
 
-  /** Returns false if a violation ended the export early. @param {string} path */
-  async readExport(path) {
-    /** @type {string | undefined} */
-    let eventId;
+  /** @param {ReturnType<typeof import("./decode-export.js").decodeExportLines>} batch */
+  readBatch({ certificateLines, events, failure }) {
+    if (this.#isMalformed) return;
+    let row = -1;
     try {
-      await readJsonLines(
-        path,
-        (line) => {
-          eventId = line.event_id;
-          this.#readLine(line);
-        },
-        () => this.signatures.waitForCapacity(),
-      );
-      if (this.events.length === 0) throw new ExportError("record", `${path} has no events`);
+      for (const line of certificateLines) this.#readCertificate(line);
+      for (row = 0; row < events.rowCount; row++) this.#readEvent(getExportedEvent(events, row));
     } catch (error) {
       if (!(error instanceof ExportError)) throw error;
-      this.#addViolation(error.check, eventId, error.message);
-      return false;
+      failure = { check: error.check, eventId: row < 0 ? undefined : formatId(events.id[row]), message: error.message };
     }
+    if (failure) this.#addViolation(failure.check, failure.eventId, failure.message);
+    this.#isMalformed = failure !== undefined;
+  }
+
+  /** Returns false if a violation ended the export early. */
+  finishExport() {
+    if (this.#isMalformed) return false;
+    if (this.events.length === 0) this.#addViolation("record", undefined, `${this.path} has no events`);
     for (const { index, id } of this.events) {
       if (this.#covered[index]) continue;
       this.#addViolation("signature_coverage", formatId(id), "no signature of its origin covers the event");
     }
-    return true;
+    return this.events.length > 0;
   }
 
   /** @param {import("./report.js").CheckName} check @param {string | undefined} eventId @param {string} message */
@@ -66,59 +64,48 @@ class ExportReader {
   }
 
   /** @param {any} line */
-  #readLine(line) {
+  #readCertificate(line) {
     if (line.root_certificate !== undefined) {
       this.certificates.addRootCertificate(line.root_certificate);
-    } else if (line.certificate !== undefined) {
+    } else {
       const origin = this.certificates.addServerCertificate(line.certificate);
       this.#origins.set(origin.key, origin);
-    } else {
-      const event = this.#readEvent(line);
-      const verdict = event.isAccepted ? "accepted" : "rejected";
-      if (line.verdict !== verdict) {
-        const message = `${event.type} by ${event.sender} has verdict ${line.verdict}, expected ${verdict}`;
-        this.#addViolation("verdict", line.event_id, message);
-      }
-      if (line.signature !== null) this.#addSignature(event, line.signature);
     }
   }
 
-  /** @param {{event_id: string, encoded: string, content: string}} line */
-  #readEvent(line) {
-    const encoded = Buffer.from(line.encoded, "base64");
-    const id = computeId(encoded);
-    if (formatId(id) !== line.event_id) throw new ExportError("event_id", `the encoding hashes to ${formatId(id)}`);
-    const decoded = decodeEvent(encoded);
-    const content = Buffer.from(line.content, "base64");
-    if (content.length > MAX_CONTENT_BYTES) throw new ExportError("event_encoding", `${content.length} content bytes`);
-    if (computeId(content) !== decoded.contentHash) throw new ExportError("content_hash", "content has another hash");
-    const origin = this.#origins.get(decoded.originKey);
+  /** @param {import("./decode-export.js").ExportedEvent} exported */
+  #readEvent(exported) {
+    const origin = this.#origins.get(exported.originKey);
     if (!origin) throw new ExportError("certificate", "the export has no certificate for the origin key");
-
-    const event = this.room.eventsById.get(id) ?? this.room.addEvent(id, decoded, origin, content);
-    if (event.room !== this.room) throw new ExportError("event_structure", "the event belongs to another room");
+    const { room } = this;
+    const event = room.eventsById.get(exported.id) ?? room.addEvent(exported, origin);
+    if (event.room !== room) throw new ExportError("event_structure", "the event belongs to another room");
     if (this.#covered[event.index] !== undefined) throw new ExportError("event_structure", "the event occurs twice");
-    if (this.room.getCitations(event.index).some((index) => this.#covered[index] === undefined)) {
+    for (let offset = room.citationStarts[event.index]; offset < room.citationStarts[event.index + 1]; offset++) {
+      if (this.#covered[room.citations[offset]] !== undefined) continue;
       throw new ExportError("event_structure", "the event precedes an event that it cites");
     }
     // Filling without holes keeps the array dense when the export's order differs from the room's.
     while (this.#covered.length < event.index) this.#covered.push(/** @type {any} */ (undefined));
     this.#covered[event.index] = false;
     this.events.push(event);
-    return event;
+
+    const verdict = event.isAccepted ? "accepted" : "rejected";
+    if (exported.verdict !== verdict) {
+      const message = `${event.type} by ${event.sender} has verdict ${exported.verdict}, expected ${verdict}`;
+      this.#addViolation("verdict", formatId(event.id), message);
+    }
+    if (exported.isSignatureValid !== null) this.#addSignature(event, exported.isSignatureValid);
   }
 
-  /** @param {RoomEvent} event @param {string} signature */
-  #addSignature(event, signature) {
+  /** @param {RoomEvent} event @param {boolean} isValid */
+  #addSignature(event, isValid) {
     /** @type {RoomEvent | undefined} */
     let link = event;
     for (; link && !this.#covered[link.index]; link = link.previous) this.#covered[link.index] = true;
-    if (event.signature === signature) return;
-    event.signature = signature;
     this.report.addCount("signatures");
-    this.signatures.addSignature(event.origin.key, event.id, signature, () =>
-      this.#addViolation("signature", formatId(event.id), `the signature of ${event.origin.name} is invalid`),
-    );
+    if (!isValid)
+      this.#addViolation("signature", formatId(event.id), `the signature of ${event.origin.name} is invalid`);
   }
 }
 
@@ -156,39 +143,29 @@ function listExports(run) {
 
 /**
  * Returns null if an export is malformed, because the other records cannot be compared with it.
- * @param {Run} run @param {Report} report
+ * @param {Run} run @param {import("./decoder-pool.js").DecoderPool} pool @param {Report} report
  */
-export async function checkExports(run, report) {
-  const signatures = new SignatureQueue();
-  try {
-    return await readExports(run, signatures, report);
-  } finally {
-    await signatures.finishVerification();
-  }
-}
-
-/** @param {Run} run @param {SignatureQueue} signatures @param {Report} report */
-async function readExports(run, signatures, report) {
+export async function checkExports(run, pool, report) {
   const certificates = new CertificateStore();
   /** @type {Map<string, RoomEvent>} */
   const eventsById = new Map();
   const rooms = run.rooms.map(({ room_id: roomId }, index) => new Room(index, roomId, eventsById));
+  const readersByRoom = listExports(run).map((files, index) =>
+    files.map((file) => new ExportReader(rooms[index], file, certificates, report)),
+  );
+  for await (const { file, batch } of pool.decodeFiles("export", readersByRoom.flat())) file.readBatch(batch);
+
   /** @type {Replica[][]} */
   const replicas = [];
   const possibleModeration = [];
   let isComplete = true;
-  for (const [index, files] of listExports(run).entries()) {
-    const room = rooms[index];
-    const readers = [];
-    for (const { server, path } of files) {
-      const reader = new ExportReader(room, server, certificates, signatures, report);
-      if (await reader.readExport(path)) readers.push(reader);
-      else isComplete = false;
-    }
+  for (const room of rooms) {
+    const readers = readersByRoom[room.index].filter((reader) => reader.finishExport());
+    isComplete &&= readers.length === readersByRoom[room.index].length;
     const possible = new PossibleModeration(room);
     possibleModeration.push(possible);
     replicas.push(readers.map((reader) => new Replica(room, reader.server, reader.events, possible)));
-    if (files.length === 0) continue;
+    if (readers.length === 0) continue;
     checkForks(room, run, report);
     report.addCount("rooms");
     report.addCount("exports", readers.length);

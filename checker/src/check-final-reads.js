@@ -9,7 +9,7 @@ import { isShowable } from "./room.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
 /** @typedef {import("./replica.js").Replica} Replica */
-/** @typedef {import("./check-renderings.js").Rendering} Rendering */
+/** @typedef {import("./check-renderings.js").EventTable} EventTable */
 
 /**
  * For each room, the replica that each server of a final group must equal. Empty unless the run converged.
@@ -60,13 +60,14 @@ function checkSummary({ report }, replica, { room, server, summary }) {
 
 /**
  * Decodes a history or a state, and checks the redaction and the label of each event.
- * @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} table
+ * @param {Context} context @param {Replica} replica @param {any} line @param {EventTable} table
  */
 function readFinalList(context, { moderation }, line, table) {
-  const { renderings, eventIndexes } = decodeEventList(context, table, line);
+  const { tableIndexes, eventIndexes } = decodeEventList(context, table, line);
   // A table line has the `unsigned` of its first rendering, which can come from another group.
   const checksUnsigned = context.run.finalGroups[line.room].length === 1;
-  for (const { event, isRedacted, redactedBecause, isLabeled } of renderings) {
+  for (const tableIndex of tableIndexes) {
+    const { event, isRedacted, redactedBecause, isLabeled } = table.renderings[tableIndex];
     if (!event) continue;
     /** @param {"redaction" | "label"} check @param {string} message */
     const addViolation = (check, message) =>
@@ -95,8 +96,8 @@ function readFinalList(context, { moderation }, line, table) {
   return eventIndexes;
 }
 
-/** @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} renderings */
-function checkState(context, replica, line, renderings) {
+/** @param {Context} context @param {Replica} replica @param {any} line @param {EventTable} table */
+function checkState(context, replica, line, table) {
   const missingIds = new Set(replica.stateEvents.filter((event) => event.type !== REDACTION).map((event) => event.id));
   /** @param {string} id @param {string} message */
   const addViolation = (id, message) =>
@@ -105,17 +106,17 @@ function checkState(context, replica, line, renderings) {
       { room: line.room, server: line.server, event_id: formatId(id) },
       message,
     );
-  for (const index of readFinalList(context, replica, line, renderings).filter((index) => index >= 0)) {
+  for (const index of readFinalList(context, replica, line, table).filter((index) => index >= 0)) {
     const { id, type, stateKey } = replica.room.events[index];
     if (!missingIds.delete(id)) addViolation(id, `/state has this (${type}, ${stateKey}), unlike the resolved state`);
   }
   for (const id of missingIds) addViolation(id, "/state lacks this event of the resolved state");
 }
 
-/** @param {Context} context @param {Replica} replica @param {any} line @param {Rendering[]} renderings */
-function checkHistory(context, replica, line, renderings) {
+/** @param {Context} context @param {Replica} replica @param {any} line @param {EventTable} table */
+function checkHistory(context, replica, line, table) {
   const { room, moderation } = replica;
-  const actual = readFinalList(context, replica, line, renderings).filter((index) => {
+  const actual = readFinalList(context, replica, line, table).filter((index) => {
     const event = room.events[index];
     if (index < 0 || !moderation.isHidden(event)) return true;
     const location = { room: line.room, server: line.server, event_id: formatId(event.id) };
@@ -138,17 +139,17 @@ function checkHistory(context, replica, line, renderings) {
 }
 
 /**
- * @param {Context} context @param {Rendering[]} renderings
+ * @param {Context} context @param {EventTable} table
  * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
  */
-export async function checkFinalReads(context, renderings, missingLines) {
+export async function checkFinalReads(context, table, missingLines) {
   const checks = { summaries: checkSummary, states: checkState, histories: checkHistory };
   for (const [file, checkLine] of Object.entries(checks)) {
     await readJsonLines(context.run.getPath(file), (line) => {
       missingLines.delete(`${file} ${line.room} ${line.server}`);
       const replica = context.finalReplicas[line.room].get(line.server);
       if (!replica) return;
-      checkLine(context, replica, line, renderings);
+      checkLine(context, replica, line, table);
       context.report.addCount(file);
     });
   }

@@ -1,102 +1,123 @@
 // Compares each event that a client received with the exported event of the same ID.
 import { isDeepStrictEqual } from "node:util";
 import { getRedactedContent, isOriginalContent } from "./client-content.js";
+import { getRenderedEvent, SYNTHETIC } from "./decode-renderings.js";
 import { MEMBER, REDACTION } from "./event-types.js";
 import { computeId, formatId, getServerName, parseEventId } from "./identifiers.js";
-import { readJsonLines } from "./json-lines.js";
 import { isShowable } from "./room.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
+/** @typedef {import("./decode-renderings.js").RenderedEvent} RenderedEvent */
+/**
+ * The lines of events.jsonl.gz. `rooms` and `eventIndexes` repeat each line's event, or -1, in dense arrays.
+ * @typedef {{renderings: Rendering[], rooms: Int32Array, eventIndexes: Int32Array}} EventTable
+ */
 /**
  * A line of events.jsonl.gz.
  * @typedef {object} Rendering
  * @property {RoomEvent | undefined} event
- * @property {any} line Kept only if no export has the event.
+ * @property {RenderedEvent | undefined} line Kept only if no export has the event.
  * @property {RoomEvent | undefined} redactionTarget For a redaction, stored or synthetic.
  * @property {boolean} isRedacted Whether the content is in the redacted form, and that differs from the original.
  * @property {string | undefined} redactedBecause
  * @property {boolean} isLabeled
  */
 
-const SYNTHETIC = "org.dunmore.weft.synthetic";
-const BAN_LABEL = "org.dunmore.weft.concurrent_with_ban";
-
-/** @param {any} line @param {RoomEvent} event @param {Rendering} rendering */
-function findAlteredField(line, event, { isRedacted, redactedBecause }) {
+/** @param {RenderedEvent} line @param {RoomEvent} event @param {boolean} isRedacted */
+function findAlteredField(line, event, isRedacted) {
   if (line.sender !== event.sender) return "sender";
   if (line.type !== event.type) return "type";
-  if ((line.state_key ?? null) !== event.stateKey) return "state_key";
-  if (line.origin_server_ts !== event.timestamp) return "origin_server_ts";
-  if (line.room_id !== undefined && line.room_id !== event.room.roomId) return "room_id";
-  if (isRedacted && !(redactedBecause && isDeepStrictEqual(line.content, getRedactedContent(event)))) return "content";
-  return event.type === REDACTION && line.redacts !== line.content?.redacts ? "redacts" : undefined;
+  if (line.stateKey !== event.stateKey) return "stateKey";
+  if (line.timestamp !== event.timestamp) return "timestamp";
+  if (line.roomId !== undefined && line.roomId !== event.room.roomId) return "roomId";
+  if (
+    isRedacted &&
+    !(line.redactedBecause && isDeepStrictEqual(JSON.parse(line.contentJson), getRedactedContent(event)))
+  ) {
+    return "contentJson";
+  }
+  return event.type === REDACTION && line.redacts !== JSON.parse(line.contentJson)?.redacts ? "redacts" : undefined;
 }
 
-/** @param {Context} context @param {any} line @param {RoomEvent} event @param {Rendering} rendering */
-function checkRendering({ report, run, possibleModeration }, line, event, rendering) {
+/** @param {Context} context @param {RenderedEvent} line @param {RoomEvent} event @param {boolean} isRedacted */
+function checkRendering({ report, run, possibleModeration }, line, event, isRedacted) {
   const possible = possibleModeration[event.room.index];
-  const location = { room: event.room.index, event_id: line.event_id };
-  const alteredField = findAlteredField(line, event, rendering);
+  /** @param {import("./report.js").CheckName} check @param {string} message */
+  const addViolation = (check, message) =>
+    report.addViolation(check, { room: event.room.index, event_id: formatId(event.id) }, message);
+  const alteredField = findAlteredField(line, event, isRedacted);
   if (!isShowable(event)) {
-    report.addViolation("hidden_event_shown", location, "a client received an inert, merge or redaction state event");
+    addViolation("hidden_event_shown", "a client received an inert, merge or redaction state event");
   } else if (alteredField) {
     const message = `${alteredField} differs from the export: ${JSON.stringify(line[alteredField])?.slice(0, 300)}`;
-    report.addViolation("altered_event", location, message);
+    addViolation("altered_event", message);
   }
   // Otherwise the exports may lack a redaction, target or ban that a client saw.
   if (!run.isConverged) return;
-  const because = event.room.eventsById.get(parseEventId(rendering.redactedBecause));
-  if (rendering.redactedBecause !== undefined && !(because && possible.redactions.get(because) === event)) {
-    report.addViolation("redaction", location, `redacted because of ${rendering.redactedBecause}, which has no effect`);
+  const because = event.room.eventsById.get(parseEventId(line.redactedBecause));
+  if (line.redactedBecause !== undefined && !(because && possible.redactions.get(because) === event)) {
+    addViolation("redaction", `redacted because of ${line.redactedBecause}, which has no effect`);
   }
   if (event.type === REDACTION && isShowable(event) && !possible.redactions.has(event)) {
-    report.addViolation("redaction", location, "a client received a redaction that has no effect in any state");
+    addViolation("redaction", "a client received a redaction that has no effect in any state");
   }
-  if (rendering.isLabeled && !possible.bannedUsers.has(event.sender)) {
-    report.addViolation("label", location, `labeled, but ${event.sender} was never banned`);
+  if (line.isLabeled && !possible.bannedUsers.has(event.sender)) {
+    addViolation("label", `labeled, but ${event.sender} was never banned`);
   }
 }
 
-/** Returns a host's event table. @param {Context} context */
-export async function checkRenderings(context) {
+/** @param {Context} context @param {RenderedEvent} line @returns {Rendering} */
+function readRendering(context, line) {
+  const event = context.eventsById.get(line.id);
+  const isVerbatim = event?.stateKey === null && line.contentJson === event.content && line.contentJson !== "null";
+  const isRedacted = event !== undefined && !isVerbatim && !isOriginalContent(event, JSON.parse(line.contentJson));
+  if (event) checkRendering(context, line, event, isRedacted);
+  return {
+    event,
+    line: event ? undefined : line,
+    redactionTarget: line.type === REDACTION ? context.eventsById.get(parseEventId(line.redacts)) : undefined,
+    isRedacted,
+    redactedBecause: line.redactedBecause,
+    isLabeled: line.isLabeled,
+  };
+}
+
+/** @param {Context} context @param {import("./decoder-pool.js").DecoderPool} pool @returns {Promise<EventTable>} */
+export async function checkRenderings(context, pool) {
   /** @type {Rendering[]} */
   const renderings = [];
-  await readJsonLines(context.run.getPath("events"), (line) => {
-    const event = context.eventsById.get(parseEventId(line.event_id));
-    const rendering = {
-      event,
-      line: event ? undefined : line,
-      redactionTarget: line.type === REDACTION ? context.eventsById.get(parseEventId(line.redacts)) : undefined,
-      isRedacted: event !== undefined && !isOriginalContent(event, line.content),
-      redactedBecause: line.unsigned?.redacted_because?.event_id,
-      isLabeled: line.unsigned?.[BAN_LABEL] === true,
-    };
-    renderings.push(rendering);
-    if (event) checkRendering(context, line, event, rendering);
-  });
+  for await (const { batch } of pool.decodeFiles("renderings", [{ path: context.run.getPath("events") }])) {
+    for (let row = 0; row < batch.rowCount; row++)
+      renderings.push(readRendering(context, getRenderedEvent(batch, row)));
+  }
   context.report.addCount("renderings", renderings.length);
-  return renderings;
+  const [rooms, eventIndexes] = [new Int32Array(renderings.length), new Int32Array(renderings.length)];
+  renderings.forEach(({ event }, tableIndex) => {
+    rooms[tableIndex] = event?.room.index ?? -1;
+    eventIndexes[tableIndex] = event?.index ?? -1;
+  });
+  return { renderings, rooms, eventIndexes };
 }
 
 /** Whether the room's events justify a synthetic event. @param {Context} context @param {number} room @param {Rendering} rendering */
 function isValidSynthetic({ rooms, possibleModeration }, room, { line, redactionTarget }) {
-  if (line?.unsigned?.[SYNTHETIC] !== true) return false;
+  if (!line?.isSynthetic) return false;
   /** @param {{id: string, timestamp: number}} cause @param {string} sender @param {string} seedPrefix */
   const matchesCause = ({ id, timestamp }, sender, seedPrefix) =>
     line.sender === sender &&
-    line.origin_server_ts === timestamp &&
-    line.event_id === formatId(computeId(Buffer.from(SYNTHETIC + seedPrefix + formatId(id))));
+    line.timestamp === timestamp &&
+    line.id === computeId(Buffer.from(SYNTHETIC + seedPrefix + formatId(id)));
   if (redactionTarget) {
     const causes = possibleModeration[room].removals.get(redactionTarget) ?? [];
     return causes.some((cause) => matchesCause(cause, cause.sender, line.redacts));
   }
   return (
-    isDeepStrictEqual(line.content, line.type === MEMBER ? { membership: "leave" } : {}) &&
+    isDeepStrictEqual(JSON.parse(line.contentJson), line.type === MEMBER ? { membership: "leave" } : {}) &&
     rooms[room].stateGraph.table.events.some(
       (removed) =>
         removed.type === line.type &&
-        removed.stateKey === line.state_key &&
+        removed.stateKey === line.stateKey &&
         matchesCause(removed, line.type === MEMBER ? removed.stateKey : removed.sender, ""),
     )
   );
@@ -104,24 +125,26 @@ function isValidSynthetic({ rooms, possibleModeration }, room, { line, redaction
 
 /**
  * Decodes `event_index_deltas`, and reports the events that the server cannot have held.
- * @param {Context} context @param {Rendering[]} table
+ * @param {Context} context @param {EventTable} table
  * @param {{room: number, server: number, event_index_deltas: number[], gaps?: unknown}} line Only a timeline has `gaps`.
- * @returns {{renderings: Rendering[], eventIndexes: Int32Array}} An index is -1 for a synthetic or unknown event.
+ * @returns {{tableIndexes: Int32Array, eventIndexes: Int32Array}} An event index is -1 for a synthetic or unknown event.
  */
 export function decodeEventList(context, table, { room, server, event_index_deltas: deltas, gaps }) {
   const { run, report, rooms, finalReplicas } = context;
   const held = finalReplicas[room].get(server)?.held;
-  let tableIndex = 0;
-  const renderings = deltas.map((delta) => table[(tableIndex += delta)]);
+  const tableIndexes = new Int32Array(deltas.length);
   const eventIndexes = new Int32Array(deltas.length).fill(-1);
-  renderings.forEach((rendering, offset) => {
-    const { event, line } = rendering;
-    if (event?.room === rooms[room] && held?.[event.index] !== 0) {
-      eventIndexes[offset] = event.index;
-      return;
+  for (let offset = 0, tableIndex = 0; offset < deltas.length; offset++) {
+    tableIndexes[offset] = tableIndex += deltas[offset];
+    if (table.rooms[tableIndex] === room && held?.[table.eventIndexes[tableIndex]] !== 0) {
+      eventIndexes[offset] = table.eventIndexes[tableIndex];
+      continue;
     }
-    const location = { room, server, event_id: event ? formatId(event.id) : line.event_id };
-    const origin = run.serversByName.get(getServerName(String((event ?? line).sender)));
+    const rendering = table.renderings[tableIndex];
+    const { event } = rendering;
+    const { id, sender } = /** @type {RoomEvent | RenderedEvent} */ (event ?? rendering.line);
+    const location = { room, server, event_id: formatId(id) };
+    const origin = run.serversByName.get(getServerName(String(sender)));
     const mayBeLost = run.servers[server].diskLosses.length > 0 && origin?.diskLosses.length;
     if (gaps && isValidSynthetic(context, room, rendering)) {
       report.addCount("synthetic_deliveries");
@@ -136,6 +159,6 @@ export function decodeEventList(context, table, { room, server, event_index_delt
     } else {
       report.addCount("deliveries_unverified");
     }
-  });
-  return { renderings, eventIndexes };
+  }
+  return { tableIndexes, eventIndexes };
 }

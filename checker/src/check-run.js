@@ -3,6 +3,7 @@ import { checkFinalReads, findFinalReplicas } from "./check-final-reads.js";
 import { checkRenderings } from "./check-renderings.js";
 import { checkSends } from "./check-sends.js";
 import { checkTimelines } from "./check-timelines.js";
+import { DecoderPool } from "./decoder-pool.js";
 import { Report } from "./report.js";
 import { Run } from "./run.js";
 
@@ -34,17 +35,17 @@ function listRequiredLines({ run, finalReplicas }) {
   return lines;
 }
 
-/** @param {string} directory @param {Report} report */
-async function runChecks(directory, report) {
+/** @param {string} directory @param {DecoderPool} pool @param {Report} report */
+async function runChecks(directory, pool, report) {
   const run = new Run(directory);
-  const exported = await checkExports(run, report);
+  const exported = await checkExports(run, pool, report);
   if (exported === null) return;
   const context = { run, report, ...exported, finalReplicas: findFinalReplicas(run, exported.replicas, report) };
   const confirmations = await checkSends(context);
   const missingLines = listRequiredLines(context);
-  const renderings = await checkRenderings(context);
-  await checkTimelines(context, renderings, confirmations, missingLines);
-  await checkFinalReads(context, renderings, missingLines);
+  const table = await checkRenderings(context, pool);
+  await checkTimelines(context, table, confirmations, missingLines);
+  await checkFinalReads(context, table, missingLines);
   for (const [file, room, server] of [...missingLines].map((line) => line.split(" "))) {
     report.addViolation("record", { room: Number(room), server: Number(server) }, `${file} has no entry`);
   }
@@ -53,10 +54,12 @@ async function runChecks(directory, report) {
 /** Checks the run record in `directory`. An unreadable record is a violation. @param {string} directory */
 export async function checkRun(directory) {
   const report = new Report();
+  const pool = new DecoderPool();
   try {
-    await runChecks(directory, report);
+    await runChecks(directory, pool, report);
   } catch (error) {
     report.addViolation("record", {}, `cannot read the run record: ${error instanceof Error ? error.stack : error}`);
   }
+  await pool.stopWorkers();
   return report;
 }

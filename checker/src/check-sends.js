@@ -3,6 +3,7 @@ import { isSentContent } from "./client-content.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { formatId, parseEventId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
+import { findIgnoredEvent } from "./moderation.js";
 import { overlapsAny } from "./run.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
@@ -34,7 +35,14 @@ function matchesSend(send, event) {
 /** Whether the event sets or lifts an automatic seal as docs/history.md allows. @param {RoomEvent} event */
 function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAfter }) {
   if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
-  const [{ content, replaced }] = frontierAfter.events;
+  const [seal] = frontierAfter.events;
+  const { content, replaced } = seal;
+  const ignored = findIgnoredEvent(room, seal);
+  if (ignored) {
+    const isRemoval = ignored.type === MEMBER && `user:${ignored.stateKey}` === stateKey;
+    const isCause = ignored.isPowerEvent && (isRemoval || ignored.type === POWER_LEVELS);
+    return content.sealed === true && content.automatic === true && isCause && ignored.sender === sender;
+  }
   const member = room.stateGraph.getStateEvent(frontierAfter, MEMBER, stateKey.slice("user:".length));
   const isBanned = member?.content.membership === "ban";
   if (content.sealed !== true) return !isBanned && replaced?.content.automatic === true;

@@ -60,12 +60,13 @@ function checkSegment({ report, possibleModeration }, room, server, eventIndexes
 /**
  * A client that received an event that is now void or redacted must have received a redaction of it afterwards.
  * @param {Context} context @param {import("./replica.js").Replica} replica @param {number} server
- * @param {import("./check-renderings.js").Rendering[]} renderings
+ * @param {import("./check-renderings.js").EventTable} table @param {Int32Array} tableIndexes
  */
-function checkRemovals({ report }, { room, moderation }, server, renderings) {
+function checkRemovals({ report }, { room, moderation }, server, table, tableIndexes) {
   if (moderation.voidEvents.size + moderation.redactedBecause.size === 0) return;
   const redactedLater = new Set();
-  for (const { event, redactionTarget, isRedacted } of renderings.toReversed()) {
+  for (const tableIndex of tableIndexes.toReversed()) {
+    const { event, redactionTarget, isRedacted } = table.renderings[tableIndex];
     if (redactionTarget) redactedLater.add(redactionTarget);
     if (!event || isRedacted || redactedLater.has(event)) continue;
     const isVoid = moderation.voidEvents.has(event) && event.stateKey === null && event.type !== REDACTION;
@@ -104,7 +105,7 @@ function findSegmentStarts({ run, report }, { room, server, gaps, progress }, ev
 
 /**
  * @param {Context} context
- * @param {import("./check-renderings.js").Rendering[]} table
+ * @param {import("./check-renderings.js").EventTable} table
  * @param {Map<number, import("./check-sends.js").Confirmation[]>[]} confirmations
  * @param {Set<string>} missingLines "FILE ROOM SERVER" for each required line not read yet.
  */
@@ -112,7 +113,7 @@ export async function checkTimelines(context, table, confirmations, missingLines
   await readJsonLines(context.run.getPath("timelines"), (/** @type {Timeline} */ timeline) => {
     const { server, progress } = timeline;
     const room = context.rooms[timeline.room];
-    const { renderings, eventIndexes } = decodeEventList(context, table, timeline);
+    const { tableIndexes, eventIndexes } = decodeEventList(context, table, timeline);
     if (eventIndexes.length > 0) missingLines.delete(`timelines ${room.index} ${server}`);
 
     /** @type {import("./check-dependencies.js").Observation[]} */
@@ -132,7 +133,7 @@ export async function checkTimelines(context, table, confirmations, missingLines
       const replica = end === undefined ? context.finalReplicas[room.index].get(server) : undefined;
       const segmentLossRange = lossRange.map((offset) => offset - start);
       checkSegment(context, room, server, eventIndexes.subarray(start, end), segmentLossRange, replica?.held);
-      if (replica) checkRemovals(context, replica, server, renderings.slice(start));
+      if (replica) checkRemovals(context, replica, server, table, tableIndexes.subarray(start));
     });
     context.report.addCount("timelines");
     context.report.addCount("deliveries", eventIndexes.length);

@@ -67,8 +67,6 @@ class FieldReader {
   }
 }
 
-/** @typedef {ReturnType<typeof decodeEvent>} DecodedEvent */
-
 /** Throws unless `bytes` is exactly one canonical encoding. @param {Buffer} bytes */
 export function decodeEvent(bytes) {
   const reader = new FieldReader(bytes);

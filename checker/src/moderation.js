@@ -2,6 +2,7 @@
 import { getContent } from "./client-content.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
+import { includesEvent } from "./state-graph.js";
 
 /** @typedef {import("./room.js").Room} Room */
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
@@ -10,6 +11,15 @@ import { getServerName, parseEventId } from "./identifiers.js";
 /** The state keys of the seals that name `sender`. @param {string} sender */
 function listSealKeys(sender) {
   return [`user:${sender}`, `server:${getServerName(sender)}`];
+}
+
+/** The accepted state event among a seal's ancestors that its `ignored_event` names. @param {Room} room @param {StateEvent} seal */
+export function findIgnoredEvent(room, seal) {
+  const ignored = room.eventsById.get(parseEventId(seal.content.ignored_event));
+  if (ignored?.room !== room || !ignored.isAccepted || ignored.stateKey === null) return undefined;
+  const [stateEvent] = ignored.frontierAfter.events;
+  const { frontierAfter } = /** @type {RoomEvent} */ (room.eventsById.get(seal.id));
+  return includesEvent(frontierAfter, stateEvent) ? stateEvent : undefined;
 }
 
 /** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
@@ -31,7 +41,7 @@ export class PossibleModeration {
   removals = new Map();
   /** The events of each sender, and of each seal's target. @type {Map<string, RoomEvent[]>} */
   eventsBySealKey = new Map();
-  /** For each seal with `sealed: true`, its target's events outside its past. @type {Map<StateEvent, RoomEvent[]>} */
+  /** For each seal with `sealed: true`, the events that it voids. @type {Map<StateEvent, RoomEvent[]>} */
   sealedEvents;
   /** @type {Set<RoomEvent>} */
   voidableEvents;
@@ -51,7 +61,11 @@ export class PossibleModeration {
       for (const key of listSealKeys(event.sender)) this.eventsBySealKey.get(key)?.push(event);
       if (event.type === REDACTION && event.stateKey === null) this.#addRedaction(event);
     }
-    this.sealedEvents = room.findOutsidePasts(seals, (seal) => this.eventsBySealKey.get(seal.stateKey) ?? []);
+    this.sealedEvents = room.findOutsidePasts(seals, (seal) => {
+      const ignored = findIgnoredEvent(room, seal);
+      const events = this.eventsBySealKey.get(seal.stateKey) ?? [];
+      return ignored ? events.filter((event) => !includesEvent(event.frontierAfter, ignored)) : events;
+    });
     this.voidableEvents = new Set([...this.sealedEvents.values()].flat());
     for (const [seal, events] of this.sealedEvents) for (const event of events) this.#addRemoval(event, seal);
   }

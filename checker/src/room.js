@@ -1,5 +1,4 @@
 // The union of a room's exports: a verified event graph with the checker's own verdicts.
-import { isUtf8 } from "node:buffer";
 import { CREATE, MEMBER, REDACTION } from "./event-types.js";
 import { formatId, getServerName, isUserId, ZERO_ID } from "./identifiers.js";
 import { ExportError } from "./report.js";
@@ -23,7 +22,6 @@ import { StateGraph } from "./state-graph.js";
  * @property {string | null} content Null if the bytes are not UTF-8.
  * @property {boolean} isAccepted
  * @property {Frontier} frontierAfter
- * @property {string | null} signature The last signature submitted for verification, in base64.
  */
 
 /** @param {unknown} condition @param {string} message @returns {asserts condition} */
@@ -112,20 +110,27 @@ export class Room {
 
   /**
    * Adds a new event, or throws if it is not well-formed.
-   * @param {string} id @param {import("./event-encoding.js").DecodedEvent} decoded @param {Origin} origin @param {Buffer} content
+   * @param {import("./decode-export.js").ExportedEvent} exported @param {Origin} origin
    */
-  addEvent(id, decoded, origin, content) {
-    const { sequence, stateKey, timestamp } = decoded;
-    const cited = (sequence > 1 ? [decoded.previous, ...decoded.parents] : decoded.parents).map((citedId) => {
+  addEvent(exported, origin) {
+    const { id, roomId, sequence, citedIds, stateKey, timestamp, content } = exported;
+    const cited = [];
+    for (let offset = 0; offset < citedIds.length; offset += ZERO_ID.length) {
+      const citedId = citedIds.slice(offset, offset + ZERO_ID.length);
       const event = this.eventsById.get(citedId);
-      if (event?.room === this) return event;
-      throw new ExportError("event_structure", `cites ${formatId(citedId)}, which is not an earlier event of the room`);
-    });
+      if (event?.room !== this) {
+        throw new ExportError(
+          "event_structure",
+          `cites ${formatId(citedId)}, which is not an earlier event of the room`,
+        );
+      }
+      cited.push(event);
+    }
     if (cited.length === 0) {
-      requireWellFormed(decoded.roomId === ZERO_ID && hasEmptyKey(decoded, CREATE), "a root must be a create event");
+      requireWellFormed(roomId === ZERO_ID && hasEmptyKey(exported, CREATE), "a root must be a create event");
       requireWellFormed(formatId(id, "!") === this.roomId, "the create event does not match the room ID");
     } else {
-      requireWellFormed(decoded.roomId === this.events[0].id, "the room field names another room");
+      requireWellFormed(roomId === this.events[0].id, "the room field names another room");
     }
     const previous = sequence > 1 ? cited[0] : undefined;
     requireWellFormed(
@@ -141,14 +146,13 @@ export class Room {
       origin,
       sequence,
       previous,
-      sender: this.#internString(decoded.sender),
-      type: this.#internString(decoded.type),
+      sender: this.#internString(exported.sender),
+      type: this.#internString(exported.type),
       stateKey,
       timestamp,
-      content: isUtf8(content) ? content.toString() : null,
+      content,
       isAccepted: true,
       frontierAfter: frontier,
-      signature: null,
     };
     if (event.sender === "") this.#checkMergeEvent(event);
     else this.#authorizeEvent(event);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { computeHash, createEmptyRecord, renderEvent, RoomBuilder } from "./fixture.js";
+import { checkRun } from "../src/check-run.js";
+import { computeHash, createEmptyRecord, renderEvent, RoomBuilder, withRunDirectory } from "./fixture.js";
 import { addReads, assertFailedChecks, ATTACKER, createSend, CREATOR, MEMBER } from "./split-record.js";
 
 const LABEL = "org.dunmore.weft.concurrent_with_ban";
@@ -123,6 +124,36 @@ testModeration("an ancestor of the ban is labeled", ["label"], BAN, ({ replaceIn
 });
 testModeration("/sync labels a user without a ban", ["label"], DEMOTION, ({ record, concurrent }) => {
   record.timelines[1].events[5] = renderLabeled(concurrent);
+});
+
+test("a seal spares the descendants of its ignored_event, if that is a state event among its ancestors", async () => {
+  const builder = new RoomBuilder(3);
+  const setup = builder.addSetup(CREATOR, { [ATTACKER]: 50 }, [MEMBER, ATTACKER]);
+  const demotion = builder.addState(CREATOR, "m.room.power_levels", "", { users: {} });
+  const message = builder.addMessage(CREATOR, "not a state event");
+  const concurrent = builder.addMember(MEMBER, MEMBER, "join", { cites: [] });
+  builder.addMessage(ATTACKER, "ignores the demotion", { cites: [concurrent] });
+  builder.addMessage(ATTACKER, "follows the demotion", { cites: [message] });
+  const { events } = builder;
+  for (const [ignoredId, voidCount] of [
+    [demotion.eventId, 1],
+    [setup[2].eventId, 0],
+    [message.eventId, 2],
+    [concurrent.eventId, 2],
+    [5, 2],
+  ]) {
+    builder.events = [...events];
+    builder.addState(
+      CREATOR,
+      SEAL,
+      `user:${ATTACKER}`,
+      { sealed: true, ignored_event: ignoredId },
+      { previous: message, cites: [] },
+    );
+    const record = createEmptyRecord(builder);
+    record.exports["0-0"] = builder.createExport();
+    assert.equal((await withRunDirectory(record, checkRun)).counts.void_events, voidCount);
+  }
 });
 
 test("unsent_event: a server seals by itself only a user whom it banned", async () => {
