@@ -73,6 +73,7 @@ function readRendering(context, line) {
   const isVerbatim = event?.stateKey === null && line.contentJson === event.content && line.contentJson !== "null";
   const isRedacted = event !== undefined && !isVerbatim && !isOriginalContent(event, JSON.parse(line.contentJson));
   if (event) checkRendering(context, line, event, isRedacted);
+  else if (line.stateKey !== null && !line.isSynthetic) context.lostStateKeys.add(`${line.type} ${line.stateKey}`);
   return {
     event,
     line: event ? undefined : line,

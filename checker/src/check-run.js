@@ -15,6 +15,7 @@ import { Run } from "./run.js";
  * @property {Map<string, import("./room.js").RoomEvent>} eventsById
  * @property {import("./moderation.js").PossibleModeration[]} possibleModeration By room.
  * @property {Map<number, import("./replica.js").Replica>[]} finalReplicas By room, then server.
+ * @property {Set<string>} lostStateKeys "TYPE STATE_KEY" of each state event that a client sent or saw, and no export holds.
  */
 
 /** "FILE ROOM SERVER" for each line without which a check would pass vacuously. @param {Context} context */
@@ -40,10 +41,11 @@ async function runChecks(directory, pool, report) {
   const run = new Run(directory);
   const exported = await checkExports(run, pool, report);
   if (exported === null) return;
-  const context = { run, report, ...exported, finalReplicas: findFinalReplicas(run, exported.replicas, report) };
-  const confirmations = await checkSends(context);
+  const finalReplicas = findFinalReplicas(run, exported.replicas, report);
+  const context = { run, report, ...exported, finalReplicas, lostStateKeys: new Set() };
   const missingLines = listRequiredLines(context);
   const table = await checkRenderings(context, pool);
+  const confirmations = await checkSends(context);
   await checkTimelines(context, table, confirmations, missingLines);
   await checkFinalReads(context, table, missingLines);
   for (const [file, room, server] of [...missingLines].map((line) => line.split(" "))) {

@@ -72,6 +72,8 @@ class SendChecker {
   #unconfirmedSends = new Map();
   /** By room, 1 for each event index that a send explains. */
   #matched;
+  /** @type {Send[]} */
+  #refusedSends = [];
   /** By room index, sender and type. @type {Map<string, boolean>} */
   #possibleRefusals = new Map();
 
@@ -97,7 +99,7 @@ class SendChecker {
     if (send.outcome === "confirmed") {
       this.#checkConfirmed(send);
     } else if (send.outcome === "refused") {
-      this.#checkRefused(send);
+      this.#refusedSends.push(send);
     } else {
       const key = `${send.room} ${send.sender}`;
       if (!this.#unconfirmedSends.get(key)?.push(send)) this.#unconfirmedSends.set(key, [send]);
@@ -107,9 +109,15 @@ class SendChecker {
     }
   }
 
+  /** Call it after the last send, when every lost state event is known. */
+  checkRefusedSends() {
+    for (const send of this.#refusedSends) this.#checkRefused(send);
+  }
+
   /** @param {Send} send */
   #checkRefused(send) {
-    const { run, rooms } = this.context;
+    const { run, rooms, lostStateKeys } = this.context;
+    if (lostStateKeys.has(`${MEMBER} ${send.sender}`)) return;
     const room = rooms[send.room];
     // After a disk loss, a server can lack the sender's join.
     const hasLostDisk = run.servers[send.server].diskLosses.some((loss) => loss.endMs <= send.completed_ms);
@@ -135,7 +143,10 @@ class SendChecker {
         report.addCount("sends_lost_with_disk");
       } else this.#addViolation("message_lost", send, `was confirmed, but server ${replica.server} does not hold it`);
     }
-    if (!event) return;
+    if (!event) {
+      if (send.state_key !== undefined) this.context.lostStateKeys.add(`${send.type} ${send.state_key}`);
+      return;
+    }
     if (this.#matched[send.room][event.index] === 1) {
       this.#addViolation("confirmation_mismatch", send, "was confirmed with the event ID of another send");
       return;
@@ -178,6 +189,7 @@ class SendChecker {
 export async function checkSends(context) {
   const checker = new SendChecker(context);
   await readJsonLines(context.run.getPath("sends"), (send) => checker.checkSend(send));
+  checker.checkRefusedSends();
   for (const room of context.rooms.filter(({ events }) => events.length > 0)) checker.checkUnsentEvents(room);
   return checker.confirmations;
 }

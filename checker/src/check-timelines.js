@@ -19,7 +19,14 @@ import { isShowable } from "./room.js";
  * @param {number[]} lossRange The offsets between which the server lost its disk. Earlier events may then be repeated.
  * @param {Uint8Array | undefined} finalEvents The events that the server held at the end, if it caught up.
  */
-function checkSegment({ report, possibleModeration }, room, server, eventIndexes, lossRange, finalEvents) {
+function checkSegment(
+  { report, possibleModeration, lostStateKeys },
+  room,
+  server,
+  eventIndexes,
+  lossRange,
+  finalEvents,
+) {
   const { events, citations, citationStarts } = room;
   /** @param {import("./report.js").CheckName} check @param {number} index @param {string} message */
   const addViolation = (check, index, message) =>
@@ -47,7 +54,7 @@ function checkSegment({ report, possibleModeration }, room, server, eventIndexes
     if (offsets[index] < 0) {
       latestOffsets[index] = latest;
       const isRequired = latest >= 0 && required[index] === 1 && isShowable(events[index]);
-      if (isRequired && !possibleModeration[room.index].mayBeHidden(events[index])) {
+      if (isRequired && !possibleModeration[room.index].mayBeHidden(events[index], lostStateKeys)) {
         addViolation("sync_gap", index, `/sync skipped this ${events[index].type} by ${events[index].sender}`);
       }
     } else if (latest > offsets[index]) {

@@ -86,9 +86,10 @@ export class PossibleModeration {
     if (!this.removals.get(target)?.push(cause)) this.removals.set(target, [cause]);
   }
 
-  /** Whether some current state hides the event. @param {RoomEvent} event */
-  mayBeHidden(event) {
-    return event.type === REDACTION || this.voidableEvents.has(event);
+  /** Whether some current state hides the event, or a lost seal did. @param {RoomEvent} event @param {Set<string>} lostStateKeys */
+  mayBeHidden(event, lostStateKeys) {
+    if (event.type === REDACTION || this.voidableEvents.has(event)) return true;
+    return listSealKeys(event.sender).some((key) => lostStateKeys.has(`${SEAL} ${key}`));
   }
 }
 

@@ -3,7 +3,7 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { createSummary, renderEvent, withRunDirectory } from "./fixture.js";
-import { assertFailedChecks, createSend, createSplitRecord, CREATOR, MEMBER } from "./split-record.js";
+import { assertFailedChecks, createSend, createSplitRecord, CREATOR, MEMBER, MODERATOR } from "./split-record.js";
 
 /** `edit` changes the fixture. It also receives `delivered`, the timeline of server 1. */
 function testRecord(name, expectedChecks, edit) {
@@ -101,6 +101,20 @@ testRecord("a killed server fails a send", [], ({ record }) => {
 testRecord("a member's message is refused", ["send_refused"], ({ record }) => {
   record.sends.push({ ...record.sends[3], outcome: "refused" });
 });
+for (const [target, expectedChecks] of [
+  [MEMBER, []],
+  [MODERATOR, ["send_refused", "sync_gap"]],
+]) {
+  testRecord(`a wipe destroyed a kick and a seal of ${target}`, expectedChecks, ({ record, builder, delivered }) => {
+    record.sends.push(
+      { ...record.sends[3], outcome: "refused" },
+      createSend(builder.addMember(CREATOR, target, "leave"), 8000),
+      createSend(builder.addState(CREATOR, "org.dunmore.weft.seal", `user:${target}`, { sealed: true }), 8100),
+    );
+    addSteps(record, 0, 8500, ["kill", "wipe_disk", "start"]);
+    delivered.splice(3, 1);
+  });
+}
 testRecord("a stranger's message is refused", [], ({ record }) => {
   record.sends.push({ ...record.sends[3], outcome: "refused", sender: "@stranger:s1" });
 });
