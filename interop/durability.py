@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Checks that servers on other machines keep every message that they confirmed, while you cut their power.
 
-  durability.py send RECORD SECONDS NAME=URL...   chats in one room and records each confirmed event
+  durability.py send RECORD SECONDS NAME=URL...   chats in one room, and records each event that was confirmed or shown
   durability.py verify RECORD own|all             reads the history back from each server
 
-The servers need open registration and no rate limit. "own" requires each server to hold what it confirmed itself, which
-shows durability while the servers are cut off from each other. "all" requires everything everywhere, in one order.
+The servers need open registration and no rate limit. "own" requires each server to hold what it confirmed or showed,
+which proves durability while the servers are cut off from each other. "all" requires everything everywhere, in one
+order. Both continue each server's /sync, which must deliver every expected message exactly once.
 """
 
 import http.client
@@ -57,6 +58,25 @@ def send_messages(client: Client, room_id: str, sender_index: int, deadline: flo
     return event_ids
 
 
+def sync_messages(client: Client, server: dict[str, Any], timeout_ms: int) -> bool:
+    """Appends one response's message IDs to server["synced_ids"], and returns whether it had any event."""
+    response = client.send_request("GET", f"/sync?timeout={timeout_ms}&since={urllib.parse.quote(server['since'])}")
+    server["since"] = response["next_batch"]
+    rooms = response.get("rooms", {}).get("join", {}).values()
+    events = [event for room in rooms for event in room.get("timeline", {}).get("events", [])]
+    server["synced_ids"] += [event["event_id"] for event in events if event["type"] == "m.room.message"]
+    return len(events) > 0
+
+
+def follow_sync(server: dict[str, Any], deadline: float) -> None:
+    client = Client(server["url"], server["token"])
+    while time.monotonic() < deadline:
+        try:
+            sync_messages(client, server, 1000)
+        except OSError:
+            time.sleep(0.2)
+
+
 def record_sends(record_file: Path, seconds: float, urls: dict[str, str]) -> None:
     servers: list[dict[str, Any]] = []
     room_id = ""
@@ -67,16 +87,19 @@ def record_sends(record_file: Path, seconds: float, urls: dict[str, str]) -> Non
             client.send_request("POST", f"/join/{room_id}?via={next(iter(urls))}", {})
         else:
             room_id = client.send_request("POST", "/createRoom", {"preset": "public_chat"})["room_id"]
-        servers.append({"url": url, "token": client.token, "event_ids": []})
+        since = client.send_request("GET", "/sync")["next_batch"]
+        servers.append({"url": url, "token": client.token, "since": since, "event_ids": [], "synced_ids": []})
     deadline = time.monotonic() + seconds
     senders = servers * SENDERS_PER_SERVER
-    with ThreadPoolExecutor(len(senders)) as executor:
+    with ThreadPoolExecutor(len(senders) + len(servers)) as executor:
+        syncs = executor.map(follow_sync, servers, [deadline] * len(servers))
         futures = [
             executor.submit(send_messages, Client(server["url"], server["token"]), room_id, index, deadline)
             for index, server in enumerate(senders)
         ]
         for server, future in zip(senders, futures, strict=True):
             server["event_ids"] += future.result()
+        list(syncs)
     record_file.write_text(json.dumps({"room_id": room_id, "servers": servers}))
 
 
@@ -96,12 +119,16 @@ def verify_record(record_file: Path, require_all: bool) -> bool:
     histories: set[tuple[str, ...]] = set()
     passed = True
     for server in record["servers"]:
-        events = read_messages(Client(server["url"], server["token"]), record["room_id"])
+        client = Client(server["url"], server["token"])
+        events = read_messages(client, record["room_id"])
         history = tuple(event["event_id"] for event in events)
         histories.add(history)
-        expected_ids = all_ids if require_all else set(server["event_ids"])
-        missing_count = len(expected_ids - set(history))
+        expected_ids = set(server["synced_ids"]) | (all_ids if require_all else set(server["event_ids"]))
+        while sync_messages(client, server, 0):
+            pass
+        missing_count = len(expected_ids - (set(history) & set(server["synced_ids"])))
         repeated_count = len(events) - len({event["content"]["body"] for event in events})
+        repeated_count += len(server["synced_ids"]) - len(set(server["synced_ids"]))
         print(f"{server['url']}: {len(expected_ids)} expected, {missing_count} missing, {repeated_count} repeated")
         passed = passed and len(expected_ids) > 0 and missing_count == 0 and repeated_count == 0
     print(f"{len(histories)} distinct histories")
