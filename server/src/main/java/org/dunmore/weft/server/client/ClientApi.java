@@ -50,7 +50,8 @@ public final class ClientApi {
         RemoteQueries queries = new RemoteQueries(context);
         Profiles profiles = new Profiles(context, rooms, accounts, queries);
         Aliases aliases = new Aliases(context, rooms, queries);
-        RoomDirectory directory = new RoomDirectory(context, queries);
+        RoomDirectory directory =
+                new RoomDirectory(context, queries, room -> getTimeline().getView(room));
         Memberships memberships = new Memberships(context, rooms, accounts, profiles);
         Transactions transactions = new Transactions(context.store());
         profiles.addRoutes(routes);

@@ -75,6 +75,8 @@ class CreateRoomTest {
             400 | M_INVALID_PARAM            | {'invite':['bo']}
             400 | M_INVALID_PARAM            | {'invite':['@nobody:a.test']}
             400 | M_ROOM_IN_USE              | {'room_alias_name':'taken'}
+            400 | M_BAD_ALIAS                | {'initial_state':[{'type':'m.room.canonical_alias','content':{'alias':'#taken:a.test'}}]}
+            400 | M_INVALID_PARAM            | {'initial_state':[{'type':'m.room.member','state_key':'@nobody:a.test','content':{'membership':'invite'}}]}
             400 | M_BAD_JSON                 | {'name':5}
             400 | M_MISSING_PARAM            | {'initial_state':[{'type':'x'}]}
             400 | M_INVALID_ROOM_STATE       | {'room_alias_name':'new','visibility':'public','invite':['@amal:a.test']}

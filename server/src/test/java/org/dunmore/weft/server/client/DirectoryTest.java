@@ -113,4 +113,28 @@ class DirectoryTest {
             }
         }
     }
+
+    @Test
+    void directoryNeitherListsNorFindsARedactedName() {
+        String eventId =
+                amal.get("/rooms/" + roomId + "/state/m.room.name?format=event").getString("event_id");
+        amal.put("/rooms/" + roomId + "/state/m.room.canonical_alias", "{}").assertOk();
+        amal.put("/rooms/" + roomId + "/redact/" + eventId + "/t1", "{}").assertOk();
+        assertThat(remoteUser.get("/publicRooms?server=a.test").assertOk().toString())
+                .contains(roomId)
+                .doesNotContain("Water");
+        assertThat(amal.post("/publicRooms", "{'filter':{'generic_search_term':'water'}}")
+                        .assertOk()
+                        .get("chunk"))
+                .isEmpty();
+    }
+
+    @Test
+    void anyUserListsTheAliasesOfAWorldReadableRoom() {
+        User outsider = server.register("cy");
+        outsider.get("/rooms/" + roomId + "/aliases").assertError(403, "M_FORBIDDEN");
+        amal.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'world_readable'}")
+                .assertOk();
+        outsider.get("/rooms/" + roomId + "/aliases").assertBody("{'aliases':['#water:a.test']}");
+    }
 }

@@ -3,6 +3,8 @@ package org.dunmore.weft.server.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ServerConfig;
@@ -118,6 +120,32 @@ class LoginTest {
         }
         server.clientAddress = InetAddress.ofLiteral("192.0.2.11");
         server.logIn("amal", "wrong").assertError(429, "M_LIMIT_EXCEEDED");
+    }
+
+    @Test
+    void loginErrorsDoNotRevealWhetherAUserExists() {
+        for (String password : List.of("wrong", "", "x".repeat(513))) {
+            assertThat(server.logIn("nobody", password)).isEqualTo(server.logIn("amal", password));
+        }
+    }
+
+    @Test
+    void concurrentPasswordChangeCannotUndoAReset() {
+        CompletableFuture<Reply> change =
+                logIn().startRequest("POST", "/account/password", "{'new_password':'stolen'," + AUTH + "}");
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "reset"))
+                .join();
+        change.join();
+        server.logIn("amal", "reset").assertOk();
+    }
+
+    @Test
+    void incompleteRequestsAreRefused() {
+        User user = logIn();
+        user.put("/devices/UNKNOWN", "{}").assertError(404, "M_NOT_FOUND");
+        user.post("/delete_devices", "{" + AUTH + "}").assertError(400, "M_MISSING_PARAM");
+        user.put("/profile/" + user.id + "/displayname", "{}").assertError(400, "M_MISSING_PARAM");
+        server.getAnonymousUser().post("/register?kind=other", "{}").assertError(403, "M_FORBIDDEN");
     }
 
     private User logIn() {

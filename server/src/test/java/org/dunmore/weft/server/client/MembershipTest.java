@@ -57,6 +57,9 @@ class MembershipTest {
     void outsiderLearnsNothingFromErrors() {
         assertThat(bo.changeMembership(roomId, "unban", amal.id))
                 .isEqualTo(bo.changeMembership(UNKNOWN_ROOM, "unban", amal.id));
+        String levels = "{'users':{'" + amal.id + "':5}}";
+        assertThat(bo.put("/rooms/" + roomId + "/state/m.room.power_levels", levels))
+                .isEqualTo(bo.put("/rooms/" + UNKNOWN_ROOM + "/state/m.room.power_levels", levels));
     }
 
     @Test
@@ -80,6 +83,7 @@ class MembershipTest {
                 bo.id,
                 new ArrayList<>(
                         List.of(new RoomGateway.RemoteInvite(RoomId.parse(UNKNOWN_ROOM), EventId.ZERO, List.of()))));
+        bo.post("/rooms/" + UNKNOWN_ROOM + "/forget", "{}").assertError(400, "M_UNKNOWN");
         bo.post("/rooms/" + UNKNOWN_ROOM + "/leave", "{}").assertBody("{}");
         assertThat(server.gateway.getInvites(bo.id)).isEmpty();
     }
@@ -90,6 +94,20 @@ class MembershipTest {
         bo.post("/rooms/" + roomId + "/forget", "{}").assertError(400, "M_UNKNOWN");
         bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
         bo.post("/rooms/" + roomId + "/forget", "{}").assertBody("{}");
+    }
+
+    @Test
+    void unknownLocalUserCannotBeInvitedOnAnyEndpoint() {
+        amal.changeMembership(roomId, "invite", "@nobody:a.test").assertError(400, "M_INVALID_PARAM");
+        amal.put("/rooms/" + roomId + "/state/m.room.member/@nobody:a.test", "{'membership':'invite'}")
+                .assertError(400, "M_INVALID_PARAM");
+        server.register("nobody");
+    }
+
+    @Test
+    void serverAclIsRefusedBecauseNoServerEnforcesIt() {
+        amal.put("/rooms/" + roomId + "/state/m.room.server_acl", "{'allow':['*'],'deny':['b.test']}")
+                .assertError(403, "M_FORBIDDEN");
     }
 
     private void inviteAndJoinBo() {

@@ -59,6 +59,7 @@ class UserDataTest {
     void tagsAreRoomAccountData() {
         String tagsPath = userPath + roomPath + "/tags";
         amal.put(tagsPath + "/m.favourite", "{'order':0.5}").assertOk();
+        amal.put(tagsPath + "/u.work", "{'order':'first'}").assertError(400, "M_BAD_JSON");
         amal.put(tagsPath + "/u.work", "{}").assertOk();
         amal.delete(tagsPath + "/u.work", "").assertOk();
         amal.get(tagsPath).assertBody("{'tags':{'m.favourite':{'order':0.5}}}");
@@ -121,6 +122,21 @@ class UserDataTest {
         bo.join(roomId).assertOk();
         bo.post(roomPath + "/leave", "{}").assertOk();
         bo.get(messagesPath).assertOk();
+    }
+
+    @Test
+    void accountDataOfAUserIsLimitedInTotalSize() {
+        String largeContent = "{'text':'" + "x".repeat(32_000) + "'}";
+        for (int index = 0; index < 32; index++) {
+            amal.put(userPath + (index % 2 == 0 ? "" : roomPath) + "/account_data/type" + index, largeContent)
+                    .assertOk();
+        }
+        amal.put(userPath + "/account_data/extra", largeContent).assertError(413, "M_TOO_LARGE");
+        server.restart();
+        amal.put(userPath + "/account_data/extra", largeContent).assertError(413, "M_TOO_LARGE");
+        amal.put(userPath + "/account_data/type0", largeContent).assertOk();
+        amal.put(userPath + "/account_data/type0", "{}").assertOk();
+        amal.put(userPath + "/account_data/extra", largeContent).assertOk();
     }
 
     private Reply logInAgain() {

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.account;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.event.Identifiers;
@@ -47,7 +48,10 @@ public final class Accounts {
         if (!hasUser(userId)) {
             throw MatrixException.notFound("user " + userId + " does not exist");
         }
-        return setPassword(userId, password).thenRun(() -> devices.deleteAllDevices(userId, null));
+        return hashPassword(password).thenAccept(passwordHash -> {
+            storeAccount(userId, passwordHash);
+            devices.deleteAllDevices(userId, null);
+        });
     }
 
     public List<String> listUserIds() {
@@ -94,18 +98,23 @@ public final class Accounts {
         storeAccount(userId, passwordHash);
     }
 
-    CompletableFuture<Void> setPassword(String userId, String password) {
-        return hashPassword(password).thenAccept(passwordHash -> storeAccount(userId, passwordHash));
+    /** Fails if the password is replaced while the hash is computed, so that a user cannot undo an operator's reset. */
+    CompletableFuture<Void> changePassword(String userId, String password) {
+        JsonNode oldHash = findPasswordHash(userId);
+        return hashPassword(password).thenAccept(newHash -> {
+            if (!Objects.equals(oldHash, findPasswordHash(userId))) {
+                throw MatrixException.forbidden("another request has changed the password");
+            }
+            storeAccount(userId, newHash);
+        });
     }
 
     CompletableFuture<Boolean> verifyPassword(String userId, String password) {
         JsonNode passwordHash = findPasswordHash(userId);
-        if (passwordHash == null) {
-            return CompletableFuture.completedFuture(false);
-        }
+
         // The password may be reset while the hash is computed.
         return hasher.verifyPassword(password, passwordHash)
-                .thenApply(matches -> matches && passwordHash.equals(findPasswordHash(userId)));
+                .thenApply(matches -> matches && Objects.equals(passwordHash, findPasswordHash(userId)));
     }
 
     private @Nullable JsonNode findPasswordHash(String userId) {

@@ -84,8 +84,12 @@ public final class Devices {
         return renderDevice(getStoredDevice(userId, deviceId));
     }
 
-    void renameDevice(String userId, String deviceId, String displayName) {
-        devices.put(getStoredDevice(userId, deviceId).put("display_name", displayName), userId, deviceId);
+    /** Keeps the name if {@code displayName} is null. */
+    void renameDevice(String userId, String deviceId, @Nullable String displayName) {
+        ObjectNode device = getStoredDevice(userId, deviceId);
+        if (displayName != null) {
+            devices.put(device.put("display_name", displayName), userId, deviceId);
+        }
     }
 
     void deleteDevice(String userId, String deviceId) {

@@ -97,7 +97,8 @@ public final class LoginEndpoints {
                         List.of(request.getPathParameter("deviceId"))));
         routes.addAsyncWrite("POST", "/delete_devices", (request, session) -> {
             JsonFields body = JsonFields.parseBody(request);
-            return deleteDevices(request, body, session, body.getStrings("devices"));
+            return deleteDevices(
+                    request, body, session, body.requireProperty("devices").getStrings("devices"));
         });
     }
 
@@ -150,7 +151,7 @@ public final class LoginEndpoints {
                 request,
                 body,
                 session,
-                () -> accounts.setPassword(session.userId(), newPassword).thenRun(() -> {
+                () -> accounts.changePassword(session.userId(), newPassword).thenRun(() -> {
                     if (logsOutDevices) {
                         devices.deleteAllDevices(session.userId(), session.deviceId());
                     }
@@ -159,9 +160,7 @@ public final class LoginEndpoints {
 
     private Response renameDevice(Request request, Session session) {
         String displayName = JsonFields.parseBody(request).findString("display_name", Identifiers.MAX_BYTES);
-        if (displayName != null) {
-            devices.renameDevice(session.userId(), request.getPathParameter("deviceId"), displayName);
-        }
+        devices.renameDevice(session.userId(), request.getPathParameter("deviceId"), displayName);
         return Response.EMPTY_OBJECT;
     }
 

@@ -13,6 +13,7 @@ import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
 import org.bouncycastle.crypto.params.Argon2Parameters;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -48,17 +49,25 @@ final class PasswordHasher {
         if (password.isEmpty()) {
             throw new MatrixException(400, "M_WEAK_PASSWORD", "password must not be empty");
         }
-        ObjectNode settings = JsonFields.createObject()
-                .put("memory_kib", MEMORY_KIB)
-                .put("iterations", ITERATIONS)
-                .put("salt", Secrets.createBytes(SALT_BYTES));
+        ObjectNode settings = createSettings();
         return submitHash(password, settings).thenApply(hash -> settings.put("hash", hash));
     }
 
-    CompletableFuture<Boolean> verifyPassword(String password, JsonNode storedHash) {
+    /** Without {@code storedHash} it takes the same time and fails in the same ways, which hides whether a user exists. */
+    CompletableFuture<Boolean> verifyPassword(String password, @Nullable JsonNode storedHash) {
+        if (storedHash == null) {
+            return submitHash(password, createSettings()).thenApply(_ -> false);
+        }
         return submitHash(password, storedHash)
                 .thenApply(hash ->
                         MessageDigest.isEqual(hash, storedHash.get("hash").binaryValue()));
+    }
+
+    private static ObjectNode createSettings() {
+        return JsonFields.createObject()
+                .put("memory_kib", MEMORY_KIB)
+                .put("iterations", ITERATIONS)
+                .put("salt", Secrets.createBytes(SALT_BYTES));
     }
 
     private CompletableFuture<byte[]> submitHash(String password, JsonNode settings) {

@@ -51,8 +51,9 @@ public final class RegistrationEndpoints {
 
     private CompletableFuture<Response> registerUser(Request request) {
         admitRequest(request);
-        if ("guest".equals(request.findQueryParameter("kind"))) {
-            throw MatrixException.forbidden("this server has no guest accounts");
+        String kind = request.findQueryParameter("kind");
+        if (kind != null && !kind.equals("user")) {
+            throw MatrixException.forbidden("query parameter kind must be user; this server has no guest accounts");
         }
         JsonFields body = JsonFields.parseBody(request);
         String userId = accounts.toUserId(body.getString("username", Secrets.createToken(8)));

@@ -44,6 +44,12 @@ public record JsonFields(ObjectNode object) {
         return Json.MAPPER.writeValueAsBytes(value);
     }
 
+    /** Returns this object if it has the property {@code name}, which may be null. */
+    public JsonFields requireProperty(String name) {
+        requirePresent(name, object.get(name));
+        return this;
+    }
+
     public String getString(String name) {
         return requirePresent(name, findString(name));
     }

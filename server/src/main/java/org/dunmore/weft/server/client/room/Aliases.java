@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -24,6 +25,7 @@ import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -62,7 +64,7 @@ public final class Aliases {
         routes.addWrite("PUT", "/directory/room/{alias}", this::createAlias);
         routes.addWrite("DELETE", "/directory/room/{alias}", this::deleteAlias);
         routes.add("GET", "/rooms/{roomId}/aliases", (request, session) -> {
-            Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
+            Room room = rooms.getReadableRoom(RoomAccess.parseRoomId(request), session.userId());
             return Response.json(Map.of(
                     "aliases",
                     aliasesByRoom.list(room.getId().toString()).stream()
@@ -94,15 +96,25 @@ public final class Aliases {
 
     /** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
     void validateCanonicalAlias(Room room, JsonFields content) {
-        ObjectNode current = RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, "");
+        validateAddedAliases(
+                RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""),
+                content,
+                alias -> aliasesByRoom.contains(room.getId().toString(), alias));
+    }
+
+    /** Like {@link #validateCanonicalAlias}, for a room that will be created with {@code newAlias}. */
+    void validateInitialAliases(JsonFields content, @Nullable String newAlias) {
+        validateAddedAliases(JsonFields.createObject(), content, alias -> alias.equals(newAlias));
+    }
+
+    private void validateAddedAliases(ObjectNode current, JsonFields content, Predicate<String> pointsToRoom) {
         Set<String> added = new LinkedHashSet<>(content.getStrings("alt_aliases"));
         added.add(content.getString("alias", ""));
         added.remove("");
         added.remove(current.path("alias").stringValue(""));
         current.path("alt_aliases").forEach(alias -> added.remove(alias.stringValue("")));
         for (String alias : added) {
-            if (isLocal(requireAlias(alias))
-                    && !aliasesByRoom.contains(room.getId().toString(), alias)) {
+            if (isLocal(requireAlias(alias)) && !pointsToRoom.test(alias)) {
                 throw new MatrixException(400, "M_BAD_ALIAS", "alias " + alias + " does not point to this room");
             }
         }

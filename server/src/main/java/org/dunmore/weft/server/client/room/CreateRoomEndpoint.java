@@ -1,8 +1,12 @@
 package org.dunmore.weft.server.client.room;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -10,6 +14,7 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a room with all its initial events in one task, so that they commit together or not at all. */
 public final class CreateRoomEndpoint {
@@ -40,6 +45,8 @@ public final class CreateRoomEndpoint {
         }
         List<EventBody> events = RoomPlan.planEvents(session.userId(), body, alias, memberships);
 
+        events.forEach(event -> validateEvent(event, alias));
+
         // No peer can hold a chain of a new room, so there is no need for prepareSend.
         Room room =
                 context.rooms().createRoom(session.userId(), events.getFirst().content());
@@ -52,5 +59,14 @@ public final class CreateRoomEndpoint {
         }
         return Response.json(
                 JsonFields.createObject().put("room_id", room.getId().toString()));
+    }
+
+    /** Applies the checks of {@code PUT /state} that are not authorization rules. */
+    private void validateEvent(EventBody event, @Nullable String alias) {
+        if (event.type().equals(EventTypes.MEMBER)) {
+            memberships.validateInvite(requireNonNull(event.stateKey()), Contents.parseContent(event));
+        } else if (event.type().equals(Aliases.CANONICAL_ALIAS_TYPE)) {
+            aliases.validateInitialAliases(new JsonFields(Contents.parseContent(event)), alias);
+        }
     }
 }

@@ -55,7 +55,7 @@ public final class MembershipEndpoints {
                         rooms.listJoinedRooms(session.userId()).stream()
                                 .map(room -> room.getId().toString())
                                 .toList())));
-        addTargetedRoute(routes, "invite", Membership.INVITE, (target, _) -> memberships.requireInvitable(target));
+        addTargetedRoute(routes, "invite", Membership.INVITE, (_, _) -> {});
         addTargetedRoute(routes, "ban", Membership.BAN, (_, _) -> {});
         // Kick and unban author the same event, so each must refuse to act as the other.
         addTargetedRoute(routes, "kick", Membership.LEAVE, (target, membership) -> {

@@ -91,7 +91,7 @@ public final class Memberships {
         Room room = context.rooms().findRoom(roomId);
         Membership membership =
                 room == null ? Membership.NONE : room.getCurrentState().getMembership(userId);
-        if (isPresent(membership)) {
+        if (isPresent(membership) || hasRemoteInvite(userId, roomId)) {
             throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
         }
         if (room != null && membership != Membership.NONE) {
@@ -106,6 +106,7 @@ public final class Memberships {
     }
 
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
+        validateInvite(target, content);
         StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
         if (sender.equals(target) && hasRemoteInvite(target, room.getId())) {
             context.gateway().deleteInvite(target, room.getId());
@@ -120,8 +121,10 @@ public final class Memberships {
     }
 
     /** Refuses an invite that would only reserve a mistyped local user ID. */
-    void requireInvitable(String userId) {
-        if (Identifiers.getServerName(userId).equals(context.serverName()) && !accounts.hasUser(userId)) {
+    void validateInvite(String userId, ObjectNode content) {
+        if (Membership.parse(content.path("membership").stringValue("")) == Membership.INVITE
+                && Identifiers.getServerName(userId).equals(context.serverName())
+                && !accounts.hasUser(userId)) {
             throw MatrixException.invalidParameter("user " + userId + " does not exist");
         }
     }

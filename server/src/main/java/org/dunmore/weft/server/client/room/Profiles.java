@@ -59,11 +59,13 @@ public final class Profiles {
         routes.addAsyncWrite(
                 "PUT",
                 "/profile/{userId}/{field}",
-                (request, session) -> setDisplayName(request, session, JsonFields.parseBody(request)));
+                (request, session) -> setProfile(
+                        requireOwnDisplayName(request, session),
+                        parseProfile(JsonFields.parseBody(request).requireProperty(DISPLAY_NAME))));
         routes.addAsyncWrite(
                 "DELETE",
                 "/profile/{userId}/{field}",
-                (request, session) -> setDisplayName(request, session, new JsonFields(JsonFields.createObject())));
+                (request, session) -> setProfile(requireOwnDisplayName(request, session), JsonFields.createObject()));
     }
 
     /** Returns an empty object unless {@code userId} is a local user with a display name. */
@@ -80,12 +82,17 @@ public final class Profiles {
                 Profiles::parseProfile);
     }
 
-    private CompletableFuture<Response> setDisplayName(Request request, Session session, JsonFields body) {
+    /** Returns the user ID if the path names the display name of the session's user. */
+    private static String requireOwnDisplayName(Request request, Session session) {
         String userId = SessionRouter.requireOwnUserId(request, session);
         if (!request.getPathParameter("field").equals(DISPLAY_NAME)) {
             throw MatrixException.forbidden("the only profile field of this server is " + DISPLAY_NAME);
         }
-        profiles.put(parseProfile(body), userId);
+        return userId;
+    }
+
+    private CompletableFuture<Response> setProfile(String userId, ObjectNode profile) {
+        profiles.put(profile, userId);
         return CompletableFuture.allOf(rooms.listJoinedRooms(userId).stream()
                         .map(room -> rooms.prepareRoom(room.getId()).thenRun(() -> updateMemberEvent(room, userId)))
                         .toArray(CompletableFuture<?>[]::new))

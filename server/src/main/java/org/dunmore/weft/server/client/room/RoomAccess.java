@@ -10,10 +10,12 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -43,6 +45,12 @@ public final class RoomAccess {
         return room;
     }
 
+    /** Like {@link #getJoinedRoom}, but also returns a world-readable room. */
+    Room getReadableRoom(RoomId roomId, String userId) {
+        Room room = getRoom(roomId);
+        return isWorldReadable(room) ? room : getJoinedRoom(roomId, userId);
+    }
+
     public List<Room> listJoinedRooms(String userId) {
         return context.rooms().getRooms().stream()
                 .filter(room -> isJoined(room, userId))
@@ -64,7 +72,7 @@ public final class RoomAccess {
         return event;
     }
 
-    /** Returns the content of a current state event, or an empty object. */
+    /** Returns the content of a current state event before any redaction, or an empty object. */
     public static ObjectNode getStateContent(Room room, String type, String stateKey) {
         StateEvent event = room.getCurrentState().get(type, stateKey);
         return event == null
@@ -81,7 +89,13 @@ public final class RoomAccess {
     /** Appends an event to a room from {@link #prepareRoom}. */
     public StoredEvent authorEvent(
             Room room, String sender, String type, @Nullable String stateKey, ObjectNode content) {
-        return context.rooms().authorEvent(room, createBody(sender, type, stateKey, content));
+        try {
+            return context.rooms().authorEvent(room, createBody(sender, type, stateKey, content));
+        } catch (UnauthorizedException e) {
+            // The broken rule may describe the room, such as by naming a creator.
+            boolean isOwnMembership = type.equals(EventTypes.MEMBER) && sender.equals(stateKey);
+            throw isOwnMembership || isJoined(room, sender) ? e : createNotJoinedError();
+        }
     }
 
     static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
@@ -92,6 +106,9 @@ public final class RoomAccess {
             // This event cannot be undone, and without key exchange nobody could read the room's later messages.
             throw MatrixException.forbidden("this server does not offer end-to-end encryption");
         }
+        if (type.equals("m.room.server_acl") && stateKey != null) {
+            throw MatrixException.forbidden("servers do not enforce m.room.server_acl; seal the server instead");
+        }
         byte[] encodedContent = JsonFields.serialize(content);
         JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
         JsonFields.requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);
@@ -99,6 +116,13 @@ public final class RoomAccess {
             JsonFields.requireSize("the state key", stateKey.getBytes(UTF_8), Identifiers.MAX_BYTES);
         }
         return new EventBody(sender, type, stateKey, encodedContent);
+    }
+
+    static boolean isWorldReadable(Room room) {
+        return getStateContent(room, EventTypes.HISTORY_VISIBILITY, "")
+                .path("history_visibility")
+                .stringValue("")
+                .equals("world_readable");
     }
 
     static boolean isJoined(Room room, String userId) {

@@ -6,11 +6,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -34,10 +38,12 @@ public final class RoomDirectory {
 
     private final ServerContext context;
     private final RemoteQueries queries;
+    private final Function<Room, RoomView> views;
     private final JsonTable publishedRooms;
 
-    public RoomDirectory(ServerContext context, RemoteQueries queries) {
+    public RoomDirectory(ServerContext context, RemoteQueries queries, Function<Room, RoomView> views) {
         this.context = context;
+        this.views = views;
         this.queries = queries;
         publishedRooms = new JsonTable(context.store(), Table.PUBLISHED_ROOMS);
         queries.addHandler(QUERY_TYPE, this::listLocalRooms);
@@ -151,23 +157,29 @@ public final class RoomDirectory {
         return result;
     }
 
-    private static ObjectNode describeRoom(Room room) {
+    private ObjectNode describeRoom(Room room) {
         int[] joinedCount = {0};
         room.getCurrentState().forEach(event -> joinedCount[0] += event.membership() == Membership.JOIN ? 1 : 0);
         return JsonFields.createObject()
                 .put("room_id", room.getId().toString())
                 .put("num_joined_members", joinedCount[0])
                 .put("join_rule", room.getCurrentState().getJoinRule())
-                .put(
-                        "world_readable",
-                        "world_readable".equals(findText(room, EventTypes.HISTORY_VISIBILITY, "history_visibility")))
+                .put("world_readable", RoomAccess.isWorldReadable(room))
                 .put("name", findText(room, "m.room.name", "name"))
                 .put("topic", findText(room, "m.room.topic", "topic"))
                 .put("canonical_alias", findText(room, Aliases.CANONICAL_ALIAS_TYPE, "alias"));
     }
 
-    private static @Nullable String findText(Room room, String type, String property) {
-        String text = RoomAccess.getStateContent(room, type, "").path(property).stringValue("");
+    private @Nullable String findText(Room room, String type, String property) {
+        StateEvent event = room.getCurrentState().get(type, "");
+        if (event == null) {
+            return null;
+        }
+        RoomView view = views.apply(room);
+        ShownEvent shown = view.showContent(event.position(), view.createDependencies());
+        String text = shown.redaction() != null
+                ? ""
+                : Contents.parseContent(shown.body()).path(property).stringValue("");
         if (text.length() > MAX_TEXT_LENGTH) {
             return text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH + 1, -1));
         }

@@ -64,7 +64,7 @@ final class RoomPlan {
         plan.addSetting("m.room.name", "name", request.findString("name"));
         plan.addSetting("m.room.topic", "topic", request.findString("topic"));
         for (String invitee : invitees) {
-            memberships.requireInvitable(invitee);
+
             ObjectNode content = memberships.createContent(invitee, Membership.INVITE);
             plan.addEvent(
                     EventTypes.MEMBER,

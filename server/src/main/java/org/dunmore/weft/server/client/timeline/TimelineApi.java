@@ -89,6 +89,10 @@ public final class TimelineApi {
         return view.getAccess(userId).canSee(position) && view.showEvent(position, view.createDependencies()) != null;
     }
 
+    public RoomView getView(Room room) {
+        return services.views().getView(room);
+    }
+
     private void indexLargeBacklogs(CommitGate commitGate) {
         for (Room room : services.rooms().getRooms()) {
             if (room.getLength() > MAX_IDLE_ORDER_BACKLOG && commitGate.isStorageAvailable()) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.userdata;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,13 +30,19 @@ public final class AccountData {
     private static final String GLOBAL_SCOPE = "";
     private static final int MAX_ENTRIES_PER_USER = 4096;
     private static final int MAX_CONTENT_BYTES = 32 << 10;
+    /** An initial sync holds all of a user's entries in the heap. */
+    private static final int MAX_BYTES_PER_USER = 1 << 20;
+
     private static final int MAX_CACHED_USERS = 16_384;
 
     private final JsonTable entries;
     private final Counter stream;
     private final Consumer<String> changeListener;
     /** Lets a sync skip the store if the user changed nothing. */
-    private final Map<String, Long> latestPositions = new LruMap<>(MAX_CACHED_USERS);
+    private final Map<String, Usage> usagesByUser = new LruMap<>(MAX_CACHED_USERS);
+
+    /** The greatest stream position and the total size of a user's entries. */
+    private record Usage(long latestPosition, int byteCount) {}
 
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID. */
     public AccountData(KeyValueStore store, Counter stream, Consumer<String> changeListener) {
@@ -61,30 +68,37 @@ public final class AccountData {
 
     /** Returns the events that changed after {@code sincePosition}: the global ones if {@code room} is null. */
     public List<byte[]> renderEvents(String userId, @Nullable Room room, long sincePosition) {
-        if (latestPositions.computeIfAbsent(userId, this::readLatestPosition) <= sincePosition) {
+        if (getUsage(userId).latestPosition <= sincePosition) {
             return List.of();
         }
-        return entries.list(userId, room == null ? GLOBAL_SCOPE : room.getId().toString()).stream()
-                .filter(entry -> getPosition(entry) > sincePosition)
-                .map(entry -> JsonFields.serialize(entry.retain("type", "content")))
-                .toList();
+        List<byte[]> events = new ArrayList<>();
+        entries.forEach(
+                entry -> {
+                    if (getPosition(entry) > sincePosition) {
+                        events.add(renderEvent(entry));
+                    }
+                },
+                userId,
+                room == null ? GLOBAL_SCOPE : room.getId().toString());
+        return events;
     }
 
     void storeEntry(String userId, String scope, String type, ObjectNode content) {
         JsonFields.requireSize("the account data", JsonFields.serialize(content), MAX_CONTENT_BYTES);
-        if (!entries.contains(userId, scope, type)) {
+        ObjectNode replaced = entries.find(userId, scope, type);
+        if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
         }
+        ObjectNode entry = JsonFields.createObject().put("type", type).set("content", content);
+        int addedBytes = renderEvent(entry).length - (replaced == null ? 0 : renderEvent(replaced).length);
+        int byteCount = getUsage(userId).byteCount + addedBytes;
+        if (addedBytes > 0 && byteCount > MAX_BYTES_PER_USER) {
+            throw MatrixException.tooLarge(
+                    "the user's account data would have " + byteCount + " bytes; the limit is " + MAX_BYTES_PER_USER);
+        }
         long position = stream.incrementAndGet();
-        entries.put(
-                JsonFields.createObject()
-                        .put("position", position)
-                        .put("type", type)
-                        .set("content", content),
-                userId,
-                scope,
-                type);
-        latestPositions.put(userId, position);
+        entries.put(entry.put("position", position), userId, scope, type);
+        usagesByUser.put(userId, new Usage(position, byteCount));
         changeListener.accept(userId);
     }
 
@@ -121,6 +135,9 @@ public final class AccountData {
 
     private Response updateTag(Request request, Session session, @Nullable ObjectNode value) {
         String tag = JsonFields.requireMaxBytes("tag", request.getPathParameter("tag"), Identifiers.MAX_BYTES);
+        if (value != null && value.hasNonNull("order") && !value.get("order").isNumber()) {
+            throw MatrixException.badJson("order must be a number");
+        }
         ObjectNode content = readTags(request, session);
         if (value == null) {
             content.withObjectProperty("tags").remove(tag);
@@ -131,10 +148,20 @@ public final class AccountData {
         return Response.EMPTY_OBJECT;
     }
 
-    private long readLatestPosition(String userId) {
-        long[] latestPosition = {0};
-        entries.forEach(entry -> latestPosition[0] = Math.max(latestPosition[0], getPosition(entry)), userId);
-        return latestPosition[0];
+    private Usage getUsage(String userId) {
+        return usagesByUser.computeIfAbsent(userId, _ -> {
+            Usage[] usage = {new Usage(0, 0)};
+            entries.forEach(
+                    entry -> usage[0] = new Usage(
+                            Math.max(usage[0].latestPosition, getPosition(entry)),
+                            usage[0].byteCount + renderEvent(entry).length),
+                    userId);
+            return usage[0];
+        });
+    }
+
+    private static byte[] renderEvent(ObjectNode entry) {
+        return JsonFields.serialize(JsonFields.createObject().setAll(entry).retain("type", "content"));
     }
 
     private static long getPosition(ObjectNode entry) {
