@@ -1,8 +1,5 @@
 package org.dunmore.weft.core.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -36,9 +33,8 @@ public final class Json {
 
     /** Returns the object that {@code content} encodes, or null if {@code content} is not valid event content. */
     public static @Nullable ObjectNode parseObject(byte[] content) {
-        String text = new String(content, UTF_8);
-        // Decoding replaces every invalid sequence with U+FFFD, which then encodes to different bytes.
-        if (text.indexOf('\uFFFD') >= 0 && !Arrays.equals(text.getBytes(UTF_8), content)) {
+        String text = Utf8.decode(content);
+        if (text == null) {
             return null;
         }
         try (JsonParser parser = MAPPER.createParser(text)) {

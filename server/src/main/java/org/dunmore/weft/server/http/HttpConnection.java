@@ -56,6 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private int undecodedBytes;
 
     private int latestReadBytes;
+    private int unsentResponseBytes;
 
     HttpConnection(HttpServer server, SocketChannel channel) {
         this.server = server;
@@ -104,6 +105,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /**
+     * TLS answers each key update by itself, so a client that sends them and never reads would fill the memory.
+     * Disabling reads would not help: the TLS handler reads on until it has decoded application data.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (channel.bytesBeforeWritable() > 2L * unsentResponseBytes) {
+            close();
+        }
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         reserveBytes(-bufferedBytes);
@@ -129,8 +141,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /** Closes at once. The TLS handler would first wait for unsent bytes, and go on reading meanwhile. */
     void close() {
-        var _ = channel.close();
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        var _ = first != null ? first.close() : channel.close();
     }
 
     private void startRequest(HttpRequest head, int headBytes) {
@@ -196,13 +210,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Response response = limitResponse(ResponseEncoder.compressIfAccepted(handlerResponse, request));
         Response.ChunkSource chunks = response.chunks();
         writeWhenDurable(
-                ResponseEncoder.encodeResponse(response, exchange.keepAlive),
+                ResponseEncoder.encodeResponse(response, exchange.keepAlive, exchange.acceptsChunks),
                 response.body().length,
                 chunks == null ? () -> finishResponse(exchange) : () -> sendChunk(exchange, chunks));
     }
 
     private Response limitResponse(Response response) {
-        boolean refused = response.body().length > SMALL_RESPONSE_BYTES
+        boolean refused = (response.chunks() != null || response.body().length > SMALL_RESPONSE_BYTES)
                 && server.bufferedResponseBytes > server.limits.maxBufferedResponseBytes();
         return refused
                 ? MatrixException.limitExceeded("the server's response buffer is full", BUSY_RETRY_MILLIS)
@@ -238,7 +252,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
             awaitingHandler = false;
             lastProgressNanos = System.nanoTime();
+            unsentResponseBytes = byteCount;
             channel.writeAndFlush(message).addListener(outcome -> {
+                unsentResponseBytes = 0;
                 server.bufferedResponseBytes -= byteCount;
                 if (outcome.isSuccess() && channel.isActive()) {
                     continuation.run();
@@ -254,7 +270,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         reserveBytes(-exchange.headBytes - exchange.body.size());
         lastProgressNanos = System.nanoTime();
         if (!exchange.keepAlive) {
-            close();
+            var _ = channel.close();
         } else if (!exchanges.isEmpty()) {
             handleRequest(exchanges.getFirst());
         }
@@ -290,6 +306,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A request, from its first byte until its response is written. */
     private static final class Exchange {
         final int headBytes;
+        final boolean acceptsChunks;
         final ByteWriter body = new ByteWriter(0);
         boolean keepAlive;
 
@@ -306,6 +323,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Exchange(HttpRequest head, int headBytes) {
             this.headBytes = headBytes;
             this.head = head;
+            acceptsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
             keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
                     && head.protocolVersion().isKeepAliveDefault()
                     && HttpUtil.isKeepAlive(head);

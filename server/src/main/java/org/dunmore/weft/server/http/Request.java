@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.codec.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /** A complete HTTP request. Accessors throw {@link MatrixException} for a missing or malformed value. */
@@ -72,7 +74,10 @@ public final class Request {
 
     public List<String> getQueryParameters(String name) {
         try {
-            return decodeUri().parameters().getOrDefault(name, List.of());
+            List<String> values = decodeUri().parameters().get(name);
+            return values == null
+                    ? List.of()
+                    : values.stream().map(Request::decodeUtf8).toList();
         } catch (IllegalArgumentException e) {
             throw MatrixException.invalidParameter("the query has an invalid percent-encoding");
         }
@@ -148,10 +153,24 @@ public final class Request {
         pathParameters = parameters;
     }
 
+    /**
+     * Decodes a part of the URI in which each character is one byte. A replacement character for invalid bytes would
+     * make different transaction IDs equal.
+     */
+    static String decodeUtf8(String bytes) {
+        String text = Utf8.decode(bytes.getBytes(ISO_8859_1));
+        if (text == null) {
+            throw MatrixException.invalidParameter("the path or the query is not valid UTF-8");
+        }
+        return text;
+    }
+
     private QueryStringDecoder decodeUri() {
         if (decodedUri == null) {
-            decodedUri =
-                    QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
+            decodedUri = QueryStringDecoder.builder()
+                    .charset(ISO_8859_1)
+                    .semicolonIsNormalChar(true)
+                    .build(uri);
         }
         return decodedUri;
     }

@@ -35,8 +35,8 @@ final class ResponseEncoder {
                 response.status(), response.contentType(), response.headers(), gzip(response.body()), true, null);
     }
 
-    /** Returns the whole message, or only its head if the body is streamed. */
-    static HttpResponse encodeResponse(Response response, boolean keepAlive) {
+    /** Returns the whole message, or only its head if the body is streamed. Without chunks, a close ends that body. */
+    static HttpResponse encodeResponse(Response response, boolean keepAlive, boolean acceptsChunks) {
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
         HttpResponse message = response.chunks() != null
                 ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, status)
@@ -45,10 +45,10 @@ final class ResponseEncoder {
                 .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
                 .add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-        if (response.chunks() != null) {
-            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-        } else {
+        if (response.chunks() == null) {
             headers.addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+        } else if (acceptsChunks) {
+            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
         if (response.compressed()) {
             headers.add(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);

@@ -1,6 +1,6 @@
 package org.dunmore.weft.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.net.URLDecoder;
@@ -104,7 +104,7 @@ public final class Router {
 
     private static String decodeSegment(String segment) {
         try {
-            return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
+            return Request.decodeUtf8(URLDecoder.decode(segment.replace("+", "%2B"), ISO_8859_1));
         } catch (IllegalArgumentException e) {
             throw MatrixException.invalidParameter("the path has an invalid percent-encoding");
         }

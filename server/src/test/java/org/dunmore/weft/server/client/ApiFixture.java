@@ -14,9 +14,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -31,6 +34,7 @@ import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.CommitGate;
 import tools.jackson.databind.JsonNode;
 
@@ -165,8 +169,9 @@ final class ApiFixture implements TimeSource, CommitGate {
             if (accessToken != null) {
                 head.headers().add("authorization", "Bearer " + accessToken);
             }
-            return submitToLoop(() -> api.getRouter().route(new Request(head, body, clientAddress)))
-                    .thenApply(response -> new Reply(response.status(), Json.MAPPER.readTree(response.body())));
+            return submitToLoop(() -> api.getRouter()
+                    .route(new Request(head, body, clientAddress))
+                    .thenApply(Reply::read));
         }
 
         CompletableFuture<Reply> startRequest(String method, String path, String body) {
@@ -209,6 +214,16 @@ final class ApiFixture implements TimeSource, CommitGate {
     }
 
     record Reply(int status, JsonNode body) {
+        static Reply read(Response response) {
+            ByteWriter bytes = new ByteWriter().writeBytes(response.body());
+            if (response.chunks() != null) {
+                Stream.generate(response.chunks()::readChunk)
+                        .takeWhile(Objects::nonNull)
+                        .forEach(bytes::writeBytes);
+            }
+            return new Reply(response.status(), Json.MAPPER.readTree(bytes.toByteArray()));
+        }
+
         JsonNode assertOk() {
             assertThat(status).as("status of %s", body).isEqualTo(200);
             return body;

@@ -72,6 +72,10 @@ class MalformedRequestTest {
             GET /_weft/client/v1/rooms/<room>/late?from=5&limit=1 {}
             GET /_weft/client/v1/rooms/<room>/holders/<event> {}
             GET /rooms/<room>/joined_members {}
+            GET /rooms/<room>/context/<event>?limit=2 {}
+            GET /rooms/<room>/messages?dir=b&from=h.3&limit=2 {}
+            GET /rooms/<room>/members?membership=join {}
+            POST /user/@amal:a.test/filter {"room":{"include_leave":true,"timeline":{"limit":1,"types":["m.*"]}}}
             GET /sync {}
             """;
 

@@ -139,6 +139,20 @@ class UserDataTest {
         amal.put(userPath + "/account_data/extra", largeContent).assertOk();
     }
 
+    @Test
+    void malformedFilterIsRefusedWhenItIsUploaded() {
+        for (String filter : List.of(
+                "{'room':5}",
+                "{'room':{'timeline':{'types':5}}}",
+                "{'room':{'timeline':{'limit':'5'}}}",
+                "{'room':{'state':{'lazy_load_members':1}}}",
+                "{'room':{'include_leave':'yes'}}")) {
+            amal.post(userPath + "/filter", filter).assertError(400, "M_INVALID_PARAM");
+        }
+        amal.post(userPath + "/filter", "{'room':{'state':null,'timeline':{'limit':null,'other':1}}}")
+                .assertOk();
+    }
+
     private Reply logInAgain() {
         ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "secret"))
                 .join();

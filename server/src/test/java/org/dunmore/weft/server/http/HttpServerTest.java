@@ -2,8 +2,12 @@ package org.dunmore.weft.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,11 +15,23 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.Sockets;
 import org.junit.jupiter.api.AfterEach;
@@ -242,6 +258,73 @@ class HttpServerTest implements CommitGate {
             assertThat(response.endsWith("\r\n0\r\n\r\n")).isTrue();
         }
         assertThat(exchange("GET /broken HTTP/1.1\r\n\r\n")).contains("chunked").doesNotContain("\r\n0\r\n");
+    }
+
+    @Test
+    void pathAndQueryMustBeUtf8() throws IOException {
+        router.add("GET", "/query", request -> createText(request.getQueryParameter("text")));
+        startServer(LIMITS);
+        for (String prefix : List.of("PUT /echo/", "GET /query?text=")) {
+            for (String invalidText : List.of("%ff", "%c3", "%ed%a0%80", "%c0%af", "%ef%bf%bd%fe")) {
+                assertThat(exchange(prefix + invalidText + " HTTP/1.0\r\n\r\n")).contains(" 400 ", "M_INVALID_PARAM");
+            }
+            assertThat(exchange(prefix + "%c3%a9é%ef%bf%bd HTTP/1.0\r\n\r\n").getBytes(StandardCharsets.ISO_8859_1))
+                    .endsWith("\néé\uFFFD".getBytes(UTF_8));
+        }
+    }
+
+    @Test
+    void streamIsNotChunkedForHttp10AndIsRefusedAboveTheBufferLimit() throws Exception {
+        router.add("GET", "/stream", _ -> {
+            ArrayDeque<byte[]> chunks = new ArrayDeque<>(List.of("one".getBytes(UTF_8), "two".getBytes(UTF_8)));
+            return Response.stream("text/plain", chunks::poll);
+        });
+        startServer(LIMITS);
+        assertThat(exchange("GET /stream HTTP/1.0\r\n\r\n"))
+                .endsWith("\r\n\r\nonetwo")
+                .doesNotContain("chunked");
+        try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\n\r\n")) {
+            waitUntil(() -> server.bufferedResponseBytes > 0);
+            assertThat(exchange("GET /stream HTTP/1.0\r\n\r\n")).contains(" 429 ");
+        }
+    }
+
+    @Test
+    void tlsServesALargeResponseButClosesOnUnreadKeyUpdates() throws Exception {
+        SigningKey key = SigningKey.generate();
+        ServerIdentity identity =
+                new ServerIdentity(new CertificateAuthority(key).issue("a.test", key.getPublicKey(), 1), key);
+        server = new HttpServer(eventLoop, this, router, LIMITS);
+        address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), createServerTls(identity))
+                .join();
+        SSLContext client = SSLContext.getInstance("TLSv1.3");
+        client.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        try (Socket socket = client.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream()
+                    .write(("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.0\r\n\r\n").getBytes(UTF_8));
+            assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(LARGE_BODY_BYTES);
+        }
+        try (SSLSocket socket = (SSLSocket) client.getSocketFactory().createSocket()) {
+            socket.setReceiveBufferSize(4096);
+            socket.connect(address);
+            socket.startHandshake();
+            // After the handshake, each call sends a key update that requests another in reply.
+            assertThatThrownBy(() -> {
+                        for (int count = 0; count < 500_000; count++) {
+                            socket.startHandshake();
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    private static SslContext createServerTls(ServerIdentity identity) throws Exception {
+        PrivateKey key = KeyFactory.getInstance("Ed25519")
+                .generatePrivate(new PKCS8EncodedKeySpec(identity.signingKey().toPkcs8()));
+        X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(
+                        new ByteArrayInputStream(identity.certificate().encoded()));
+        return SslContextBuilder.forServer(key, certificate).build();
     }
 
     private void startServer(HttpLimits limits) {

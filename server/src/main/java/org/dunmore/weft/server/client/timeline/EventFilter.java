@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.http.MatrixException;
@@ -36,9 +37,13 @@ record EventFilter(
         if (filter.isEmpty()) {
             return ALL;
         }
-        JsonNode containsUrl = filter.path("contains_url");
+        JsonNode containsUrl = getProperty(filter, "contains_url", JsonNode::isBoolean, "a boolean");
         return new EventFilter(
-                Math.clamp(filter.path("limit").longValue(DEFAULT_LIMIT), 0, MAX_LIMIT),
+                Math.clamp(
+                        getProperty(filter, "limit", JsonNode::isIntegralNumber, "an integer")
+                                .longValue(DEFAULT_LIMIT),
+                        0,
+                        MAX_LIMIT),
                 findList(filter, "types"),
                 getList(filter, "not_types"),
                 findList(filter, "senders"),
@@ -46,7 +51,7 @@ record EventFilter(
                 findList(filter, "rooms"),
                 getList(filter, "not_rooms"),
                 containsUrl.isBoolean() ? containsUrl.booleanValue() : null,
-                filter.path("lazy_load_members").booleanValue(false));
+                getFlag(filter, "lazy_load_members"));
     }
 
     /** Parses the query parameter {@code filter} of /messages and /context. */
@@ -61,6 +66,14 @@ record EventFilter(
             throw MatrixException.invalidParameter("query parameter filter is not a JSON object");
         }
         return filter;
+    }
+
+    static JsonNode getSection(JsonNode filter, String name) {
+        return getProperty(filter, name, JsonNode::isObject, "an object");
+    }
+
+    static boolean getFlag(JsonNode filter, String name) {
+        return getProperty(filter, name, JsonNode::isBoolean, "a boolean").booleanValue(false);
     }
 
     boolean acceptsRoom(RoomId roomId) {
@@ -123,16 +136,23 @@ record EventFilter(
     }
 
     private static @Nullable List<String> findList(JsonNode filter, String name) {
-        JsonNode list = filter.path(name);
-        if (list.isMissingNode() || list.isNull()) {
-            return null;
+        JsonNode list = getProperty(
+                filter,
+                name,
+                value -> value.isArray()
+                        && value.size() <= MAX_LIST_LENGTH
+                        && value.valueStream().allMatch(JsonNode::isString),
+                "an array of at most " + MAX_LIST_LENGTH + " strings");
+        return list.isArray() ? list.valueStream().map(JsonNode::stringValue).toList() : null;
+    }
+
+    /** Returns a value of the expected type, or the missing or null node. */
+    private static JsonNode getProperty(
+            JsonNode filter, String name, Predicate<JsonNode> hasType, String expectedType) {
+        JsonNode value = filter.path(name);
+        if (!value.isMissingNode() && !value.isNull() && !hasType.test(value)) {
+            throw MatrixException.invalidParameter("filter property " + name + " must be " + expectedType);
         }
-        if (!list.isArray()
-                || list.size() > MAX_LIST_LENGTH
-                || !list.valueStream().allMatch(JsonNode::isString)) {
-            throw MatrixException.invalidParameter(
-                    "filter property " + name + " must be an array of at most " + MAX_LIST_LENGTH + " strings");
-        }
-        return list.valueStream().map(JsonNode::stringValue).toList();
+        return value;
     }
 }

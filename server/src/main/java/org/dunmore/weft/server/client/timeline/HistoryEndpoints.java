@@ -79,9 +79,7 @@ final class HistoryEndpoints {
             List<RenderedEvent> events = new ArrayList<>(before.getEvents());
             events.add(event);
             events.addAll(after.getEvents());
-            Room room = reader.getRoom();
-            RoomState state =
-                    room.getState(room.getEvent(events.getLast().position()).getFrontierAfter());
+            RoomState state = latestReader.getStateAfter(events.getLast().position());
             Set<String> senders = RenderedEvent.collectSenders(events);
             return StateStream.streamEvents(
                     request,
@@ -90,9 +88,12 @@ final class HistoryEndpoints {
                     "]}",
                     StateStream.selectEvents(
                             state,
-                            stateEvent -> !filter.lazyLoadMembers()
-                                    || !stateEvent.type().equals(EventTypes.MEMBER)
-                                    || senders.contains(stateEvent.stateKey())));
+                            stateEvent -> (!filter.lazyLoadMembers()
+                                            || !stateEvent.type().equals(EventTypes.MEMBER)
+                                            || senders.contains(stateEvent.stateKey()))
+                                    && (filter.acceptsAllEvents()
+                                            || filter.acceptsEvent(latestReader.readStateEvent(stateEvent.position())))
+                                    && filter.acceptsRoom(reader.getRoom().getId())));
         });
     }
 

@@ -3,7 +3,9 @@ package org.dunmore.weft.server.client.timeline;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.codec.Json;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A client event without {@code room_id} and without a transaction ID, and what filters need of it.
@@ -14,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 record RenderedEvent(
         int position, String sender, String type, @Nullable String stateKey, boolean hasUrl, byte[] json) {
     static final int SYNTHETIC = -1;
+
+    RenderedEvent removePreviousContent() {
+        JsonNode event = Json.MAPPER.readTree(json);
+        return event.withObjectProperty("unsigned").remove("prev_content") == null
+                ? this
+                : new RenderedEvent(position, sender, type, stateKey, hasUrl, Json.MAPPER.writeValueAsBytes(event));
+    }
 
     static int countBytes(List<RenderedEvent> events) {
         int byteCount = 0;

@@ -23,6 +23,15 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
         return getRoom().getState(access.getStateFrontier());
     }
 
+    /** Returns the state after a visible event, as far as the viewer may read it. */
+    RoomState getStateAfter(int position) {
+        // The viewer's own member event is visible even if the state around it is not, as for a ban after a leave.
+        StateEvent member = access.getMemberEvent();
+        return !access.isJoined() && member != null && member.position() == position
+                ? getReadableState()
+                : getRoom().getState(getRoom().getEvent(position).getFrontierAfter());
+    }
+
     boolean isForgotten() {
         return !access.isJoined() && services.userData().isForgotten(viewer.userId(), getRoom());
     }
@@ -36,11 +45,12 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
     /** Returns an event of a state that this viewer may read, even if timelines do not show it. */
     RenderedEvent readStateEvent(int position) {
         RenderedEvent event = services.renderCache().getEvent(view, position);
-        if (event != null) {
-            return event;
+        if (event == null) {
+            ViewDependencies dependencies = view.createDependencies();
+            event = EventRenderer.renderEvent(view, view.showAcceptedEvent(position, dependencies), dependencies);
         }
-        ViewDependencies dependencies = view.createDependencies();
-        return EventRenderer.renderEvent(view, view.showAcceptedEvent(position, dependencies), dependencies);
+        // The replaced event belongs to a state that the viewer may read only if this event is visible.
+        return access.canSee(position) ? event : event.removePreviousContent();
     }
 
     /** Returns whether clients get {@code event} as state. They would apply a redaction without checking it. */

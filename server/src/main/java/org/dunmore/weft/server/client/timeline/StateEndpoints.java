@@ -73,8 +73,11 @@ final class StateEndpoints {
         return StateStream.streamValues(request, output, "}}", members, member -> {
             JsonNode content = readContent(reader, member);
             ObjectNode profile = Json.MAPPER.createObjectNode();
+            // The specification omits an absent name, but matrix-nio requires the property.
             profile.put("display_name", content.path("displayname").stringValue(null));
-            profile.put("avatar_url", content.path("avatar_url").stringValue(null));
+            if (content.path("avatar_url").isString()) {
+                profile.set("avatar_url", content.get("avatar_url"));
+            }
             output.writeEscapedName(member.stateKey()).writeRaw(Json.MAPPER.writeValueAsBytes(profile));
         });
     }

@@ -27,17 +27,25 @@ record SyncOptions(
         if (filter == null) {
             throw MatrixException.invalidParameter("query parameter filter names no filter of this user");
         }
-        JsonNode room = filter.path("room");
-        return new SyncOptions(
-                EventFilter.fromJson(room),
-                EventFilter.fromJson(room.path("timeline")),
-                EventFilter.fromJson(room.path("state")),
-                EventFilter.fromJson(room.path("ephemeral")),
-                EventFilter.fromJson(room.path("account_data")),
-                EventFilter.fromJson(filter.path("account_data")),
-                room.path("include_leave").booleanValue(false),
+        return fromFilter(
+                filter,
                 "true".equals(request.findQueryParameter("full_state")),
                 "true".equals(request.findQueryParameter("use_state_after")),
                 request.acceptsGzip());
+    }
+
+    static SyncOptions fromFilter(JsonNode filter, boolean fullState, boolean useStateAfter, boolean acceptsGzip) {
+        JsonNode room = EventFilter.getSection(filter, "room");
+        return new SyncOptions(
+                EventFilter.fromJson(room),
+                EventFilter.fromJson(EventFilter.getSection(room, "timeline")),
+                EventFilter.fromJson(EventFilter.getSection(room, "state")),
+                EventFilter.fromJson(EventFilter.getSection(room, "ephemeral")),
+                EventFilter.fromJson(EventFilter.getSection(room, "account_data")),
+                EventFilter.fromJson(EventFilter.getSection(filter, "account_data")),
+                EventFilter.getFlag(room, "include_leave"),
+                fullState,
+                useStateAfter,
+                acceptsGzip);
     }
 }

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
+import tools.jackson.databind.JsonNode;
 
 /** The reading half of the Matrix client API (docs/history.md). Create it before the server receives any event. */
 public final class TimelineApi {
@@ -87,6 +88,11 @@ public final class TimelineApi {
     public boolean canSee(String userId, Room room, int position) {
         RoomView view = services.views().getView(room);
         return view.getAccess(userId).canSee(position) && view.showEvent(position, view.createDependencies()) != null;
+    }
+
+    /** Throws the {@code MatrixException} with which /sync would refuse {@code filter}. */
+    public static void validateFilter(JsonNode filter) {
+        var _ = SyncOptions.fromFilter(filter, false, false, false);
     }
 
     public RoomView getView(Room room) {

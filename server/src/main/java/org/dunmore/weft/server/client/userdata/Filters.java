@@ -8,6 +8,7 @@ import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.timeline.TimelineApi;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -47,6 +48,7 @@ public final class Filters {
         ObjectNode filter = JsonFields.parseBody(request).object();
         byte[] encodedFilter = JsonFields.serialize(filter);
         JsonFields.requireSize("the filter", encodedFilter, MAX_FILTER_BYTES);
+        TimelineApi.validateFilter(filter);
         String filterId = HexFormat.of().formatHex(Sha256.hash(encodedFilter), 0, ID_BYTES);
         if (!filters.contains(userId, filterId)) {
             filters.requireCountBelow(MAX_FILTERS_PER_USER, "filters for a user", userId);
