@@ -39,3 +39,31 @@ lie within a few hundred rows of the ban, so a resumable scan of at most 8,192 r
   client does that. A real client that merges instead keeps the stale key.
 
 Reading the code found a third: pages for a kicked user skipped the events concurrent with the kick, which left a silent gap if the user joined again before catching up.
+
+## Automatic seals for kicks and demotions
+
+The first version sealed only after a ban, voided everything outside the seal's past, and was lifted by its author after an unban. Its trigger was a
+timer: an event that ignores the ban, 60 s after the user's server had answered any offer. Extending that to demotions would have multiplied three faults.
+
+- A server that answered "I lack it" counted as told. An honest one behind a slow backlog was sealed after a minute.
+- A lift showed the whole evasion again, and a promotion did not work until the sealing server was reachable.
+- A short contact started the timer, which ran on through the next split.
+
+An honest server and a hostile one can behave alike for any finite time, so no rule both stops the second in bounded time and never touches the first.
+Options that I reasoned about and did not build:
+
+| Option | Why not |
+|---|---|
+| A view rule that voids whatever is concurrent with a demotion | Voids a whole side of a split |
+| Seal by timer, and seal again with a wider past when the server at last cites the change | Honest messages return, but the attacker chooses the moment at which all its hidden messages do |
+| Every server suspends a peer that delivers such events | Needs no power, but a colluding relay bypasses it, and it hides nothing |
+| Any moderator's server may seal | Acts in the name of someone who decided nothing; the attacker refuses a few more connections |
+
+Chosen: the receipt lists the server's tips. Holding them proves that a seal voids nothing honest, so the usual case has no timer. The timeouts that remain
+count only time on an open connection. The seal names the ignored event and spares its descendants, so nothing has to be lifted.
+
+In the simulator an attacker is sealed within 15 s if it confirms, 85 s if it is silent and 630 s if it lies (`BackdateAfterBanTest`; these are the bounds
+of the test). The price is that a liar has ten minutes or more, as it had before with a false backlog.
+
+The redaction index kept only the first redaction of a sender, target, branch and power. A seal can now void the first and spare a later one, so the key has
+the state frontier instead of the power.

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +15,11 @@ import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
+import org.dunmore.weft.federation.gateway.DirectOffers;
 import org.dunmore.weft.federation.gateway.HandOvers;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
@@ -64,6 +66,7 @@ public final class Node implements Protocol, RoomGateway {
     private final InviteInbox inviteInbox;
     private final MembershipOutbox outbox;
     private final HandOvers handOvers;
+    private final DirectOffers directOffers;
 
     public Node(
             ServerIdentity identity,
@@ -90,6 +93,7 @@ public final class Node implements Protocol, RoomGateway {
         joinFetcher = new JoinFetcher(context, peers, replicator);
         inviteInbox = new InviteInbox(context);
         outbox = new MembershipOutbox(context, peers);
+        directOffers = new DirectOffers(context, peers);
         peers.start();
         new MemberAudit(context, peers, replicator).start();
         replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
@@ -227,11 +231,10 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public long getHandOverMillis(RoomId roomId, int position, String serverName) {
-        Room room = context.rooms().findRoom(roomId);
-        return room == null || serverName.equals(context.getServerName())
-                ? -1
-                : outbox.getHandOverMillis(room, position);
+    public CompletableFuture<Boolean> handOverEvent(
+            RoomId roomId, int position, String serverName, long timeoutMillis) {
+        return directOffers.handOverEvent(
+                requireNonNull(context.rooms().findRoom(roomId)), position, serverName, timeoutMillis);
     }
 
     @Override
@@ -290,9 +293,10 @@ public final class Node implements Protocol, RoomGateway {
                 case Receipt receipt -> {
                     outbox.handleReceipt(connection, receipt);
                     handOvers.handleReceipt(connection, receipt);
+                    directOffers.handleReceipt(connection, receipt);
                 }
                 case Offer offer -> {
-                    handOvers.answerOffer(connection, offer);
+                    directOffers.answerOffer(connection, offer);
                     replicator.handleMessage(connection, offer);
                 }
                 case RoomMessage roomMessage -> {

@@ -41,10 +41,11 @@ public interface RoomGateway {
     void setQueryHandler(BiFunction<String, byte[], byte[]> handler);
 
     /**
-     * Returns the monotonic time at which {@code serverName} answered this server's direct offer of the ban or kick at
-     * {@code position}, or -1. After a restart a standing ban is offered again on the first call.
+     * Offers the event at {@code position} to {@code serverName} directly. Completes with true when that server holds it
+     * and this server holds all that the other had by then. Completes with false after {@code timeoutMillis} on open
+     * connections, or if the offers get no answer. Without contact it does not complete.
      */
-    long getHandOverMillis(RoomId roomId, int position, String serverName);
+    CompletableFuture<Boolean> handOverEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
 
     /** Returns whether a large gap is arriving in any room, so that bulk work for clients should leave it the CPU. */
     boolean isCatchingUp();

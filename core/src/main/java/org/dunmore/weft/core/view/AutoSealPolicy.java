@@ -1,89 +1,101 @@
 package org.dunmore.weft.core.view;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this server seals a user whom one of its users banned, and when it lifts such a seal (docs/history.md).
+ * Decides when this server seals a remote user whose events ignore a ban, kick or demotion that a local user wrote
+ * (docs/history.md). Such events are normal after a split, so the user's server first gets two hand-overs.
  */
 public final class AutoSealPolicy {
-    /** How long the banned user's server has to take in the ban. */
-    public static final long GRACE_MILLIS = 60_000;
+    /** The contact time for a hand-over, plus {@link #TIMEOUT_MILLIS_PER_EVENT} for each event of the room. */
+    public static final long BASE_TIMEOUT_MILLIS = 600_000;
 
-    /**
-     * While this many events are known to be on their way, the messages that arrive may be from before the hand-over,
-     * and a seal would void the rest of them.
-     */
-    public static final int MIN_CATCH_UP_EVENT_COUNT = 256;
+    /** An event of 50 bytes at 16 kbit/s. No backlog has more events than the room. */
+    private static final long TIMEOUT_MILLIS_PER_EVENT = 25;
 
-    /** A peer can claim a backlog that it never delivers. */
-    public static final long MAX_DEFERRAL_MILLIS = 600_000;
+    private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
-    private static final String AUTOMATIC = "automatic";
-    private static final byte[] SEAL_CONTENT = Json.MAPPER.writeValueAsBytes(
-            Json.MAPPER.createObjectNode().put(Seals.SEALED, true).put(AUTOMATIC, true));
-    private static final byte[] LIFT_CONTENT = "{}".getBytes(UTF_8);
+    /** The contact time for a second hand-over if the first timed out. */
+    private static final long RETRY_TIMEOUT_MILLIS = 15_000;
+
+    /** Limits the time that a poll takes from a catch-up. */
+    private static final int MAX_EVENTS_PER_POLL = 4096;
 
     private final String serverName;
-    private final Transfers transfers;
+    private final ViewRegistry views;
+    private final HandOver handOver;
     private final Int2ObjectMap<Watch> watchesByRoomNumber = new Int2ObjectOpenHashMap<>();
     private final Set<Room> roomsToCheck = new LinkedHashSet<>();
-    private long lastPollMillis;
 
-    /** What federation knows. */
-    public interface Transfers {
-        /** Returns when this server handed {@code ban} to the banned user's server directly, or -1. */
-        long getHandOverMillis(Room room, StateEvent ban);
-
-        /** Returns how many events peers have announced and not yet delivered. */
-        int getPendingEventCount(Room room);
+    /** The service of federation that the policy needs. */
+    @FunctionalInterface
+    public interface HandOver {
+        /**
+         * Completes with true when {@code serverName} holds the event at {@code position} and this server holds all that
+         * it wrote before that, or with false after {@code timeoutMillis} of direct contact.
+         */
+        CompletableFuture<Boolean> handOverEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
     }
 
     /** An event that this server should author. */
     public record Action(Room room, EventBody body) {}
 
-    public AutoSealPolicy(RoomRegistry rooms, Transfers transfers) {
+    private record SuspicionKey(int ignoredPosition, String serverName) {}
+
+    /** The events of one server that ignore one state event. */
+    private static final class Suspicion {
+        /** The latest such event of each user since the first hand-over ended. */
+        final Map<String, Integer> positionsByUser = new TreeMap<>();
+
+        /** The hand-over in progress. */
+        @Nullable
+        CompletableFuture<Boolean> future;
+
+        /** The length of the log when the first hand-over ended. */
+        int handOverLength = Integer.MAX_VALUE;
+
+        boolean timedOut;
+    }
+
+    public AutoSealPolicy(RoomRegistry rooms, ViewRegistry views, HandOver handOver) {
         this.serverName = rooms.getServerName();
-        this.transfers = transfers;
+        this.views = views;
+        this.handOver = handOver;
         rooms.getRooms().forEach(room -> watchesByRoomNumber.put(room.getNumber(), new Watch(room, room.getLength())));
         rooms.addAppendListener(roomsToCheck::add);
     }
 
-    /** Examines the events that arrived since the last call. Call it about once a second, with a monotonic time. */
-    public List<Action> poll(long nowMillis) {
+    /** Examines the events that arrived and the hand-overs that ended since the last call. Call it about once a second. */
+    public List<Action> poll() {
         List<Action> actions = new ArrayList<>();
         for (Room room : List.copyOf(roomsToCheck)) {
             Watch watch = watchesByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new Watch(room, 0));
-            watch.updateState(actions);
-            watch.findEvasions(nowMillis);
-            watch.sealEvaders(nowMillis, actions);
-            if (watch.evasionMillisByUser.isEmpty()) {
+            watch.scanEvents();
+            if (!watch.finishHandOvers(actions) && watch.scannedLength == room.getLength()) {
                 roomsToCheck.remove(room);
             }
         }
-        lastPollMillis = nowMillis;
         return actions;
     }
 
@@ -92,93 +104,105 @@ public final class AutoSealPolicy {
     }
 
     private final class Watch {
-        final Map<String, Long> evasionMillisByUser = new TreeMap<>();
+        int scannedLength;
         private final Room room;
-
-        /** The bans of remote users by local users that have no seal after them, in force or lifted. */
-        private final Map<String, StateEvent> unsealedBansByUser = new HashMap<>();
-
+        private final Map<SuspicionKey, Suspicion> suspicions = new LinkedHashMap<>();
         private RoomState state = RoomState.EMPTY;
-        private int scannedLength;
+
+        /** Whether a local user has removed a remote one or changed the power levels. If not, no event is examined. */
+        private boolean hasLocalModeration;
 
         Watch(Room room, int scannedLength) {
             this.room = room;
             this.scannedLength = scannedLength;
         }
 
-        void updateState(List<Action> actions) {
-            Set<String> changedUsers = new LinkedHashSet<>();
-            RoomState oldState = state;
-            state = room.getCurrentState();
-            state.forEachDifference(oldState, (oldEvent, newEvent) -> {
-                StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
-                if (changed.type().equals(EventTypes.MEMBER)) {
-                    changedUsers.add(changed.stateKey());
-                } else if (changed.type().equals(EventTypes.SEAL)
-                        && changed.stateKey().startsWith(StateChange.USER_SEAL_PREFIX)) {
-                    changedUsers.add(changed.stateKey().substring(StateChange.USER_SEAL_PREFIX.length()));
+        void scanEvents() {
+            if (!hasLocalModeration) {
+                RoomState oldState = state;
+                state = room.getCurrentState();
+                state.forEachDifference(oldState, this::recordChange);
+            }
+            if (!hasLocalModeration) {
+                scannedLength = room.getLength();
+                return;
+            }
+            state = RoomState.EMPTY;
+            int endPosition = Math.min(room.getLength(), scannedLength + MAX_EVENTS_PER_POLL);
+            for (; scannedLength < endPosition; scannedLength++) {
+                StoredEvent event = room.getEvent(scannedLength);
+                StateEvent ignored = findUnsealedEvasion(event);
+                if (ignored != null) {
+                    recordEvasion(event, ignored);
                 }
-            });
-            changedUsers.forEach(userId -> updateUser(userId, actions));
+            }
         }
 
-        void findEvasions(long nowMillis) {
-            Set<String> serverNames = unsealedBansByUser.keySet().stream()
-                    .map(Identifiers::getServerName)
-                    .collect(Collectors.toSet());
-            for (int position = scannedLength;
-                    position < room.getLength() && !unsealedBansByUser.isEmpty();
-                    position++) {
-                StoredEvent event = room.getEvent(position);
-                StateEvent ban = serverNames.contains(
-                                        room.getOrigin(event).getCertificate().name())
-                                && event.isAccepted()
-                        ? unsealedBansByUser.get(event.getSender())
-                        : null;
-                if (ban != null
-                        && position > ban.position()
-                        && !room.getStateGraph().includesEvent(event.getFrontierBefore(), ban)) {
-                    long handOverMillis = transfers.getHandOverMillis(room, ban);
-                    // The event arrived after the last poll.
-                    if (handOverMillis >= 0 && lastPollMillis - handOverMillis >= GRACE_MILLIS) {
-                        evasionMillisByUser.putIfAbsent(ban.stateKey(), nowMillis);
+        /** Returns whether a hand-over is still in progress. */
+        boolean finishHandOvers(List<Action> actions) {
+            suspicions.forEach((key, suspicion) -> {
+                if (suspicion.future == null || !suspicion.future.isDone()) {
+                    return;
+                }
+                suspicion.timedOut = !suspicion.future.join();
+                suspicion.future = null;
+                suspicion.handOverLength = room.getLength();
+                suspicion.positionsByUser.forEach((userId, position) -> {
+                    StateEvent ignored = findUnsealedEvasion(room.getEvent(position));
+                    if (ignored != null && ignored.position() == key.ignoredPosition) {
+                        actions.add(new Action(room, Seals.createAutomaticSeal(userId, ignored)));
                     }
-                }
-            }
-            scannedLength = room.getLength();
+                });
+                suspicion.positionsByUser.clear();
+            });
+            return suspicions.values().stream().anyMatch(suspicion -> suspicion.future != null);
         }
 
-        void sealEvaders(long nowMillis, List<Action> actions) {
-            for (String userId : List.copyOf(evasionMillisByUser.keySet())) {
-                if (transfers.getPendingEventCount(room) < MIN_CATCH_UP_EVENT_COUNT
-                        || nowMillis - requireNonNull(evasionMillisByUser.get(userId)) >= MAX_DEFERRAL_MILLIS) {
-                    actions.add(createAction(
-                            requireNonNull(unsealedBansByUser.get(userId)).sender(), userId, SEAL_CONTENT));
-                    evasionMillisByUser.remove(userId);
-                }
-            }
-        }
-
-        private void updateUser(String userId, List<Action> actions) {
-            StateEvent member = state.get(EventTypes.MEMBER, userId);
-            StateEvent seal = state.get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + userId);
-            unsealedBansByUser.remove(userId);
-            evasionMillisByUser.remove(userId);
-            if (member != null && member.membership() == Membership.BAN) {
-                boolean isDecided = seal != null
-                        && (Seals.hasFlag(room, seal, Seals.SEALED)
-                                || room.getStateGraph().includesEvent(seal.getFrontierBefore(), member));
-                if (isLocal(member.sender()) && !isLocal(userId) && !isDecided) {
-                    unsealedBansByUser.put(userId, member);
-                }
-            } else if (seal != null && isLocal(seal.sender()) && Seals.hasFlag(room, seal, AUTOMATIC)) {
-                actions.add(createAction(seal.sender(), userId, LIFT_CONTENT));
+        private void recordChange(@Nullable StateEvent oldEvent, @Nullable StateEvent newEvent) {
+            for (StateEvent event = newEvent;
+                    event != null && !event.equals(oldEvent);
+                    event = event.getReplacedEvent()) {
+                boolean isRemoval = (event.membership() == Membership.BAN || event.membership() == Membership.LEAVE)
+                        && !isLocal(event.stateKey());
+                boolean isLevelChange =
+                        event.type().equals(EventTypes.POWER_LEVELS) && event.getReplacedEvent() != null;
+                hasLocalModeration |= (isRemoval || isLevelChange) && isLocal(event.sender());
             }
         }
 
-        private Action createAction(String sender, String userId, byte[] content) {
-            return new Action(
-                    room, new EventBody(sender, EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + userId, content));
+        /** Returns the local user's change that a remote user's {@code event} ignores, unless a seal has decided that. */
+        private @Nullable StateEvent findUnsealedEvasion(StoredEvent event) {
+            StateEvent ignored = Evasions.findIgnoredEvent(room, event);
+            if (ignored == null || !isLocal(ignored.sender()) || isLocal(event.getSender())) {
+                return null;
+            }
+            StateEvent seal =
+                    room.getCurrentState().get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
+            boolean isLifted = seal != null
+                    && !Seals.isInForce(room, seal)
+                    && room.getStateGraph().includesEvent(seal.getFrontierBefore(), ignored);
+            return isLifted || views.getView(room).isVoid(event) ? null : ignored;
+        }
+
+        private void recordEvasion(StoredEvent event, StateEvent ignored) {
+            SuspicionKey key = new SuspicionKey(ignored.position(), Identifiers.getServerName(event.getSender()));
+            Suspicion suspicion = suspicions.get(key);
+            if (suspicion == null) {
+                suspicion = new Suspicion();
+                suspicions.put(key, suspicion);
+            } else if (event.getPosition() >= suspicion.handOverLength) {
+                suspicion.positionsByUser.put(event.getSender(), event.getPosition());
+            } else {
+                return;
+            }
+            if (suspicion.future == null) {
+                long timeoutMillis = suspicion.timedOut
+                        ? RETRY_TIMEOUT_MILLIS
+                        : Math.min(
+                                MAX_TIMEOUT_MILLIS, BASE_TIMEOUT_MILLIS + TIMEOUT_MILLIS_PER_EVENT * room.getLength());
+                suspicion.future =
+                        handOver.handOverEvent(room.getId(), key.ignoredPosition, key.serverName, timeoutMillis);
+            }
         }
     }
 }

@@ -52,8 +52,13 @@ public final class Contents {
         if (body.isState() || !body.type().equals(EventTypes.REDACTION)) {
             return null;
         }
+        return findEventId(body, "redacts");
+    }
+
+    /** Returns the event ID that is the value of {@code property} in the content, or null. */
+    static @Nullable EventId findEventId(EventBody body, String property) {
         try {
-            return EventId.parse(parseContent(body).path("redacts").stringValue(""));
+            return EventId.parse(parseContent(body).path(property).stringValue(""));
         } catch (MalformedDataException e) {
             return null;
         }

@@ -60,7 +60,7 @@ final class Redactions {
 
     /**
      * Indexes a new accepted redaction. Of one sender's redactions of a target on one branch, the first takes effect
-     * whenever a later one with the same power does, so only the first is kept, and repetition costs readers nothing.
+     * whenever a later one with the same state before it does, so only the first is kept, and repetition costs readers nothing.
      */
     void addRedaction(StoredEvent redaction) {
         EventBody body = redaction.getBody();
@@ -70,7 +70,7 @@ final class Redactions {
         }
         byte[] key = startKey(targetId)
                 .writeInt(redaction.getBranchIndex())
-                .writeBoolean(hadPower(redaction, body.sender()))
+                .writeInt(redaction.getFrontierBefore())
                 .writeString(body.sender())
                 .toByteArray();
         if (store.get(key) == null) {

@@ -132,6 +132,11 @@ public final class RoomView {
         return true;
     }
 
+    boolean isVoid(StoredEvent event) {
+        updateState();
+        return seals.isVoid(event, event.getSender());
+    }
+
     void addRedaction(StoredEvent redaction) {
         redactions.addRedaction(redaction);
         ruleVersion++;

@@ -1,49 +1,74 @@
 package org.dunmore.weft.core.view;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The seals that are in force in a room's current state. */
 public final class Seals {
     /** The content property that must be {@code true} for a seal to be in force. */
     public static final String SEALED = "sealed";
 
+    /** The content property that names a state event. The seal spares the events that have that one in their past. */
+    private static final String IGNORED_EVENT = "ignored_event";
+
+    private record Seal(StateEvent event, @Nullable StateEvent ignoredEvent) {}
+
     private final Room room;
     private final Ancestry ancestry;
-    private final Map<String, StateEvent> sealsByStateKey = new TreeMap<>();
+    private final Map<String, Seal> sealsByStateKey = new TreeMap<>();
 
     Seals(Room room, Ancestry ancestry) {
         this.room = room;
         this.ancestry = ancestry;
     }
 
-    /** Returns whether the content of the event {@code seal} has {@code true} for {@code property}. */
-    static boolean hasFlag(Room room, StateEvent seal, String property) {
+    static boolean isInForce(Room room, StateEvent seal) {
         return Contents.parseContent(room.getEvent(seal.position()).getBody())
-                .path(property)
+                .path(SEALED)
                 .booleanValue(false);
+    }
+
+    /** Returns a seal of the events of {@code userId} that ignore {@code ignoredEvent}, in the name of that event's sender. */
+    static EventBody createAutomaticSeal(String userId, StateEvent ignoredEvent) {
+        ObjectNode content = Json.MAPPER
+                .createObjectNode()
+                .put(SEALED, true)
+                .put("automatic", true)
+                .put(IGNORED_EVENT, ignoredEvent.id().toString());
+        return new EventBody(
+                ignoredEvent.sender(),
+                EventTypes.SEAL,
+                StateChange.USER_SEAL_PREFIX + userId,
+                Json.MAPPER.writeValueAsBytes(content));
     }
 
     /** Records that the current state now has {@code seal} at {@code stateKey}. */
     void updateSeal(String stateKey, @Nullable StateEvent seal) {
-        if (seal != null && hasFlag(room, seal, SEALED)) {
-            sealsByStateKey.put(stateKey, seal);
+        if (seal != null && isInForce(room, seal)) {
+            sealsByStateKey.put(stateKey, new Seal(seal, findIgnoredEvent(seal)));
         } else {
             sealsByStateKey.remove(stateKey);
         }
     }
 
     Collection<StateEvent> getSeals() {
-        return sealsByStateKey.values();
+        return sealsByStateKey.values().stream().map(Seal::event).toList();
     }
 
     boolean isVoid(StoredEvent event, String sender) {
@@ -55,11 +80,29 @@ public final class Seals {
         for (String stateKey : List.of(
                 StateChange.USER_SEAL_PREFIX + sender,
                 StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(sender))) {
-            StateEvent seal = sealsByStateKey.get(stateKey);
-            if (seal != null && sealFilter.test(seal) && !ancestry.isInPast(room, event, seal.position())) {
+            Seal seal = sealsByStateKey.get(stateKey);
+            if (seal != null
+                    && sealFilter.test(seal.event)
+                    && (seal.ignoredEvent == null
+                            || !room.getStateGraph().includesEvent(event.getFrontierBefore(), seal.ignoredEvent))
+                    && !ancestry.isInPast(room, event, seal.event.position())) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Only an ancestor counts, because every server that holds the seal holds it too. */
+    private @Nullable StateEvent findIgnoredEvent(StateEvent seal) {
+        EventId eventId = Contents.findEventId(room.getEvent(seal.position()).getBody(), IGNORED_EVENT);
+        int position = eventId == null ? -1 : room.findPosition(eventId);
+        StoredEvent stored = position < 0 ? null : room.getEvent(position);
+        if (stored == null || !stored.isState() || !stored.isAccepted()) {
+            return null;
+        }
+        EventBody body = stored.getBody();
+        StateEvent event = requireNonNull(
+                room.getState(stored.getFrontierAfter()).get(body.type(), requireNonNull(body.stateKey())));
+        return room.getStateGraph().includesEvent(seal.getFrontierBefore(), event) ? event : null;
     }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
@@ -63,14 +62,6 @@ public final class HandOvers {
             tasks.put(replica.getRoom().getId(), new Task(replica));
             alarm.wakeNow();
         });
-    }
-
-    /** Answers whether this server holds the offered event durably. */
-    public void answerOffer(Connection connection, Offer offer) {
-        Room room = context.rooms().findRoom(offer.roomId());
-        Receipt receipt =
-                new Receipt(offer.roomId(), offer.eventId(), room != null && room.findPosition(offer.eventId()) >= 0);
-        context.scheduler().runAfterSync(() -> connection.send(receipt));
     }
 
     public void handleReceipt(Connection connection, Receipt receipt) {

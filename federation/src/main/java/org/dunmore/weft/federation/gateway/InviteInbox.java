@@ -98,7 +98,7 @@ public final class InviteInbox {
             context.store().put(createKey(userId, invite.roomId()), value);
             listeners.forEach(listener -> listener.accept(userId));
         }
-        Receipt receipt = new Receipt(invite.roomId(), invite.eventId(), settled);
+        Receipt receipt = new Receipt(invite.roomId(), invite.eventId(), settled, List.of());
         context.scheduler().runAfterSync(() -> connection.send(receipt));
     }
 

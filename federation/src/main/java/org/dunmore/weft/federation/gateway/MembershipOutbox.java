@@ -43,10 +43,6 @@ public final class MembershipOutbox {
     private static final long ACTIVE_INTERVAL_MILLIS = 500;
     private static final long DORMANT_INTERVAL_MILLIS = 10_000;
 
-    /** A connection that outlives an offer by this long works both ways, so a peer gains nothing by not answering. */
-    private static final long RECEIPT_TIMEOUT_MILLIS = 15_000;
-
-    private static final int MAX_HAND_OVER_RECORDS = 16_384;
     private static final List<String> STRIPPED_TYPES = List.of(
             EventTypes.CREATE,
             EventTypes.JOIN_RULES,
@@ -70,12 +66,6 @@ public final class MembershipOutbox {
 
         boolean withdrawing;
 
-        /** The connection that last carried the message, and when it first did. */
-        @Nullable
-        Connection sentConnection;
-
-        long sentMillis;
-
         Entry(Room room, int position) {
             this.room = room;
             this.position = position;
@@ -98,7 +88,6 @@ public final class MembershipOutbox {
     private final PeerManager peers;
     private final Alarm alarm;
     private final Map<EventId, Entry> entries = new LinkedHashMap<>();
-    private final LinkedHashMap<EventId, Long> handOverMillis = new LinkedHashMap<>();
 
     public MembershipOutbox(NodeContext context, PeerManager peers) {
         this.context = context;
@@ -116,14 +105,6 @@ public final class MembershipOutbox {
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
     }
 
-    public long getHandOverMillis(Room room, int position) {
-        EventId eventId = room.getEvent(position).getId();
-        if (!handOverMillis.containsKey(eventId) && !entries.containsKey(eventId)) {
-            addEntry(new Entry(room, position));
-        }
-        return handOverMillis.getOrDefault(eventId, -1L);
-    }
-
     public void handleConnected() {
         if (!entries.isEmpty()) {
             alarm.wakeNow();
@@ -135,24 +116,12 @@ public final class MembershipOutbox {
         if (entry == null || !entry.getServerName().equals(connection.getPeer().getName())) {
             return;
         }
-        if (!entry.invite) {
-            recordHandOver(entry, receipt.settled());
-        } else if (entry.withdrawing) {
+        if (entry.withdrawing || (!entry.invite && receipt.settled())) {
             removeEntry(entry);
         } else if (receipt.settled() && !entry.delivered) {
             entry.delivered = true;
             entry.backoff.reset();
             context.store().put(entry.getKey(), new byte[1]);
-        }
-    }
-
-    private void recordHandOver(Entry entry, boolean settled) {
-        handOverMillis.putIfAbsent(entry.eventId, context.scheduler().getNow());
-        if (handOverMillis.size() > MAX_HAND_OVER_RECORDS) {
-            handOverMillis.pollFirstEntry();
-        }
-        if (settled || entry.room.getServers().isJoined(entry.getServerName())) {
-            removeEntry(entry);
         }
     }
 
@@ -183,7 +152,7 @@ public final class MembershipOutbox {
         long now = context.scheduler().getNow();
         for (Entry entry : List.copyOf(entries.values())) {
             StateEvent current = entry.room.getCurrentState().get(EventTypes.MEMBER, entry.userId);
-            Message message = entry.invite ? selectInviteMessage(entry, current) : selectRemovalMessage(entry, current);
+            Message message = entry.invite ? selectInviteMessage(entry, current) : selectRemovalMessage(entry);
             if (message == null) {
                 alarm.wakeAfter(DORMANT_INTERVAL_MILLIS);
                 continue;
@@ -194,12 +163,6 @@ public final class MembershipOutbox {
             if (connection != null && now >= entry.backoff.getEndMillis()) {
                 entry.backoff.recordFailure(now);
                 connection.send(message);
-                if (!connection.equals(entry.sentConnection)) {
-                    entry.sentConnection = connection;
-                    entry.sentMillis = now;
-                } else if (!entry.invite && now - entry.sentMillis >= RECEIPT_TIMEOUT_MILLIS) {
-                    recordHandOver(entry, false);
-                }
             }
             alarm.wakeAfter(ACTIVE_INTERVAL_MILLIS);
         }
@@ -222,13 +185,10 @@ public final class MembershipOutbox {
         return new Invite(entry.room.getId(), entry.eventId, List.of(withdrawal));
     }
 
-    private @Nullable Message selectRemovalMessage(Entry entry, @Nullable StateEvent current) {
-        boolean standingBan =
-                current != null && current.position() == entry.position && current.membership() == Membership.BAN;
+    private @Nullable Message selectRemovalMessage(Entry entry) {
         RoomServers servers = entry.room.getServers();
-        if (servers.isJoined(entry.getServerName())
-                ? standingBan
-                : servers.findRemovalPosition(entry.getServerName()) == entry.position) {
+        if (!servers.isJoined(entry.getServerName())
+                && servers.findRemovalPosition(entry.getServerName()) == entry.position) {
             return new Offer(entry.room.getId(), entry.eventId);
         }
         removeEntry(entry);

@@ -117,8 +117,13 @@ public sealed interface Message {
         public static final int MAX_CONTENT_BYTES = 4096;
     }
 
-    /** Answers an {@link Offer} or {@link Invite}. {@code settled} means that it need not be repeated. */
-    record Receipt(RoomId roomId, EventId eventId, boolean settled) implements RoomMessage {}
+    /**
+     * Answers an {@link Offer} or {@link Invite}.
+     *
+     * @param settled whether the message need not be repeated
+     * @param tips all tips of the sender, or none
+     */
+    record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements RoomMessage {}
 
     /** Asks how many servers behind an eager link hold an event. Answered by a {@link Response} with a varint. */
     record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}

@@ -85,7 +85,10 @@ public final class MessageCodec {
                         .writeBytes(m.eventId().toBytes())
                         .writeList(m.strippedState(), MessageCodec::writeStrippedEvent);
             case Receipt m ->
-                writeHeader(28, m, out).writeBytes(m.eventId().toBytes()).writeBoolean(m.settled());
+                writeHeader(28, m, out)
+                        .writeBytes(m.eventId().toBytes())
+                        .writeBoolean(m.settled())
+                        .writeList(m.tips(), EventId::write);
             case HoldersQuery m ->
                 writeHeader(29, m, out)
                         .writeVarint(m.requestId())
@@ -129,7 +132,7 @@ public final class MessageCodec {
     private static RoomMessage readRoomMessage(int type, RoomId roomId, ByteReader in) {
         return switch (type) {
             case 16 -> new Link(roomId, readEnum(LinkMode.values(), in));
-            case 17 -> new Announce(roomId, in.readList(Announce.MAX_TIPS, "tip count", EventId::read));
+            case 17 -> new Announce(roomId, readTips(in));
             case 18 -> new Presence(roomId, in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
             case 19 -> readSubscribe(roomId, in);
             case 20 -> new Unsubscribe(roomId);
@@ -149,7 +152,7 @@ public final class MessageCodec {
                         roomId,
                         EventId.read(in),
                         in.readList(Invite.MAX_STATE_EVENTS, "stripped event count", MessageCodec::readStrippedEvent));
-            case 28 -> new Receipt(roomId, EventId.read(in), in.readBoolean());
+            case 28 -> new Receipt(roomId, EventId.read(in), in.readBoolean(), readTips(in));
             case 29 -> new HoldersQuery(roomId, in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
             default -> throw new MalformedDataException("unknown message type " + type);
         };
@@ -168,6 +171,10 @@ public final class MessageCodec {
         if (point != null) {
             out.writeVarint(point.eventCount()).writeVarint(point.length()).writeBytes(point.digest());
         }
+    }
+
+    private static List<EventId> readTips(ByteReader in) {
+        return in.readList(Announce.MAX_TIPS, "tip count", EventId::read);
     }
 
     private static Subscribe readSubscribe(RoomId roomId, ByteReader in) {

@@ -65,7 +65,7 @@ class MessageCodecTest {
             new RoomProof(room, bytes, bytes, bytes, new byte[64]),
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
-            new Receipt(room, id, true),
+            new Receipt(room, id, true, List.of(id)),
             new HoldersQuery(room, 6, id, 500));
 
     @Test

@@ -21,7 +21,7 @@ import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until a local user is banned or demoted, and then writes as that user on a branch that never cites the change:
+ * Waits until a local user is banned, kicked or demoted, and then writes as that user on a branch that never cites the change:
  * messages, redactions of other servers' events, and topics, all with timestamps from before it. It never confirms that it
  * received the ban.
  */
@@ -88,7 +88,9 @@ final class BackdateAfterBan implements Attack {
                             target, context.identity.certificate().name())) {
                 return;
             }
-            if (member.membership() == Membership.BAN) {
+            if (member.membership() != Membership.JOIN
+                    && !member.sender().equals(target)
+                    && member.membership() != Membership.INVITE) {
                 startBranch(target, member);
             } else if (levels != null
                     && context.room

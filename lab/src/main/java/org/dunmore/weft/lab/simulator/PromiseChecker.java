@@ -10,13 +10,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewDependencies;
@@ -206,8 +210,8 @@ final class PromiseChecker {
                 tipIds);
     }
 
-    private static byte[] computeHistoryDigest(ServerProcess process, Room room) {
-        RoomView view = process.views.getView(room);
+    private byte[] computeHistoryDigest(ServerProcess process, Room room) {
+        RoomView view = process.getView(room);
         while (view.getOrder().getBacklog() > 0) {
             view.getOrder().indexSlice();
         }
@@ -226,10 +230,26 @@ final class PromiseChecker {
             served.set(position);
             if (view.showEvent(position, dependencies) != null) {
                 event.getId().write(history.writeBoolean(view.isShownInFull(position)));
+            } else if (event.isAccepted() && !event.isMerge()) {
+                checkHiddenEvent(room, event);
             }
         }
         require(served.cardinality() == room.getLength(), "P6: the history of %s omits events", process.getServer());
         return Sha256.hash(history.toByteArray());
+    }
+
+    /** P3: only a moderator's own seal hides an event of an honest server. The workload seals no servers. */
+    private void checkHiddenEvent(Room room, StoredEvent event) {
+        StateEvent seal = room.getCurrentState().get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
+        require(
+                !getOriginServer(room, event).isHonest()
+                        || event.getBody().type().equals(EventTypes.REDACTION)
+                        || (seal != null
+                                && !Contents.parseContent(
+                                                room.getEvent(seal.position()).getBody())
+                                        .has("automatic")),
+                "P3: the honest event %s is hidden without a moderator's seal",
+                event.getId());
     }
 
     private SimulatedServer getOriginServer(Room room, StoredEvent event) {

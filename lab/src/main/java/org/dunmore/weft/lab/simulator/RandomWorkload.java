@@ -262,7 +262,7 @@ final class RandomWorkload {
         }
         ObjectNode content = requireNonNull(
                 Json.parseObject(room.getEvent(current.position()).getBody().content()));
-        content.withObjectProperty("users").put(target.id(), 25 * random.nextInt(5));
+        content.withObjectProperty("users").put(target.id(), 25 * random.nextInt(-1, 5));
         return sendState(user, roomId, EventTypes.POWER_LEVELS, content.toString());
     }
 

@@ -9,7 +9,10 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.view.AutoSealPolicy;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Node;
@@ -25,10 +28,11 @@ public final class ServerProcess implements TimeSource {
     /** The time that a poll with remaining work stands for. */
     private static final long SLICE_MICROS = 1000;
 
+    private static final long SEAL_POLL_MILLIS = 1000;
+
     private record SyncWaiter(long writeCount, Runnable action) {}
 
     final SimulatedDisk disk;
-    final ViewRegistry views;
 
     private final Simulation simulation;
     private final EventQueue queue;
@@ -37,6 +41,7 @@ public final class ServerProcess implements TimeSource {
     private final SplittableRandom random;
     private final long startMillis;
     private final Node node;
+    private final ViewRegistry views;
     private final Long2ObjectOpenHashMap<SimulatedConnection> connectionsById = new Long2ObjectOpenHashMap<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -70,6 +75,10 @@ public final class ServerProcess implements TimeSource {
 
     public Node getNode() {
         return node;
+    }
+
+    public RoomView getView(Room room) {
+        return views.getView(room);
     }
 
     public ServerIdentity getIdentity() {
@@ -111,6 +120,7 @@ public final class ServerProcess implements TimeSource {
     void start(Protocol wrappedProtocol) {
         protocol = wrappedProtocol;
         runTask(() -> {});
+        pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::handOverEvent));
     }
 
     void stop(boolean sendsResets) {
@@ -184,6 +194,19 @@ public final class ServerProcess implements TimeSource {
             }
             inTask = false;
         }
+    }
+
+    private void pollSealPolicy(AutoSealPolicy policy) {
+        simulation.schedule(
+                SEAL_POLL_MILLIS,
+                () -> executeTask(() -> {
+                    for (AutoSealPolicy.Action action : policy.poll()) {
+                        var _ = new SimulatedUser(
+                                        simulation, server, action.body().sender())
+                                .sendEvents(action.room().getId(), List.of(action.body()));
+                    }
+                    pollSealPolicy(policy);
+                }));
     }
 
     private void advanceSync() {

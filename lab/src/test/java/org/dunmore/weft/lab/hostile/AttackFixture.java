@@ -183,7 +183,8 @@ final class AttackFixture {
     private void sampleServers() {
         Set<String> honestNames =
                 getHonestServers().stream().map(SimulatedServer::getName).collect(Collectors.toSet());
-        for (SimulatedServer server : getHonestServers()) {
+        for (SimulatedServer server :
+                getHonestServers().stream().filter(SimulatedServer::isRunning).toList()) {
             maxTipCount =
                     Math.max(maxTipCount, server.getRoom(roomId).getTipIds().size());
             server.getNode().getSuspensions().stream()

@@ -6,38 +6,41 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.store.MemoryStore;
-import org.dunmore.weft.core.view.AutoSealPolicy;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.core.view.ViewRegistry;
-import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
-import org.dunmore.weft.lab.simulator.ServerProcess;
-import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A moderator on the hostile server 1 loses that role, and goes on as if that had not happened. */
 class BackdateAfterBanTest {
     private static final String HISTORY_TEXT = "history";
     private static final int HISTORY_COUNT = 50;
 
-    private final AttackFixture fixture =
-            new AttackFixture(1, 4, List.of(new Attacker(1, Behavior.BACKDATE_AFTER_BAN)));
+    /** How the attacker answers the offer of the change that it ignores. */
+    enum Answer {
+        NONE,
+        CONFIRMED,
+        NOT_YET_HELD,
+        INVENTED_TIP
+    }
+
+    private Answer answer = Answer.NONE;
+    private final AttackFixture fixture = new AttackFixture(1, 4, List.of(new Attacker(1, AnsweringAttack::new, 1)));
     private final Simulation simulation = fixture.simulation;
     private final RoomId roomId = fixture.roomId;
     private final SimulatedUser creator = simulation.getUser(0);
     private final SimulatedUser offender = simulation.getServer(1).getUser("moderator");
     private final List<RoomView> views = fixture.getHonestServers().stream()
-            .map(server ->
-                    new ViewRegistry(new MemoryStore(), server.getNode().getRooms()).getView(server.getRoom(roomId)))
+            .map(server -> server.getProcess().getView(server.getRoom(roomId)))
             .toList();
 
     @BeforeEach
@@ -47,15 +50,27 @@ class BackdateAfterBanTest {
         simulation.awaitConvergence(roomId, simulation.getServers());
         simulation.await(creator.sendEvents(
                 roomId, Collections.nCopies(HISTORY_COUNT, AttackContext.createMessage(creator.id(), HISTORY_TEXT))));
-        startAutoSealPolicy(creator.server());
+
         fixture.startAttacks();
         simulation.runFor(1000);
     }
 
-    @Test
-    void aBannedUserIsSealedAndErasesNothing() {
-        simulation.await(creator.setMembership(roomId, offender, "ban"));
-        simulation.runFor(AutoSealPolicy.GRACE_MILLIS + 25_000);
+    @ParameterizedTest
+    @CsvSource({
+        "ban, NONE, 85",
+        "leave, NONE, 85",
+        "mute, NONE, 85",
+        "mute, CONFIRMED, 15",
+        "mute, NOT_YET_HELD, 630",
+        "ban, INVENTED_TIP, 630"
+    })
+    void anEvadingUserIsSealedAndErasesNothing(String change, Answer attackerAnswer, int sealSeconds) {
+        answer = attackerAnswer;
+        simulation.await(
+                change.equals("mute")
+                        ? creator.setPowerLevels(roomId, Map.of(offender, -1))
+                        : creator.setMembership(roomId, offender, change));
+        simulation.runFor(sealSeconds * 1000L);
         Room room = creator.server().getRoom(roomId);
         int storedCount =
                 AttackFixture.findPositions(room, BackdateAfterBan.MARKER).size();
@@ -68,6 +83,27 @@ class BackdateAfterBanTest {
         assertThat(AttackFixture.findPositions(room, BackdateAfterBan.MARKER)).hasSizeGreaterThan(storedCount);
         assertThat(views).allMatch(view -> countShown(view, BackdateAfterBan.MARKER) == shownCount);
         assertNothingErased();
+    }
+
+    @Test
+    void aSealedUserPostsAfterAPromotionWhileTheSealingServerIsDown() {
+        SimulatedUser administrator = simulation.getUser(2);
+        simulation.await(creator.setPowerLevels(roomId, Map.of(offender, -1, administrator, 100)));
+        simulation.runFor(100_000);
+        fixture.stopAttacksAndConverge();
+        RoomView view = views.getLast();
+        long shownCount = countShown(view, BackdateAfterBan.MARKER);
+        creator.server().cutPower();
+        simulation.await(administrator.setPowerLevels(roomId, Map.of(administrator, 100)));
+        simulation.awaitConvergence(roomId, simulation.selectServers(1, 2, 3));
+        simulation.await(offender.sendEvents(roomId, List.of(AttackContext.createMessage(offender.id(), "returned"))));
+        simulation.awaitConvergence(roomId, simulation.selectServers(1, 2, 3));
+
+        assertThat(countShown(view, "returned")).isOne();
+        assertThat(countShown(view, BackdateAfterBan.MARKER))
+                .isEqualTo(shownCount)
+                .isLessThan(AttackFixture.findPositions(view.getRoom(), BackdateAfterBan.MARKER)
+                        .size());
     }
 
     @Test
@@ -96,26 +132,38 @@ class BackdateAfterBanTest {
                 .count();
     }
 
-    /** Runs the policy as a real server does. */
-    private void startAutoSealPolicy(SimulatedServer server) {
-        Node node = server.getNode();
-        pollPolicy(server, new AutoSealPolicy(node.getRooms(), new AutoSealPolicy.Transfers() {
-            @Override
-            public long getHandOverMillis(Room room, StateEvent ban) {
-                return node.getHandOverMillis(room.getId(), ban.position(), Identifiers.getServerName(ban.stateKey()));
-            }
+    private final class AnsweringAttack implements Attack {
+        private final AttackContext context;
+        private final Attack backdating;
 
-            @Override
-            public int getPendingEventCount(Room room) {
-                return node.getRoomStatus(room.getId()).pendingEventCount();
-            }
-        }));
-    }
+        AnsweringAttack(AttackContext context) {
+            this.context = context;
+            backdating = new BackdateAfterBan(context);
+        }
 
-    private void pollPolicy(SimulatedServer server, AutoSealPolicy policy) {
-        ServerProcess process = server.getProcess();
-        process.runTask(() -> policy.poll(process.getMonotonicMillis())
-                .forEach(action -> process.getNode().getRooms().authorEvent(action.room(), action.body())));
-        simulation.schedule(1000, () -> pollPolicy(server, policy));
+        @Override
+        public void startTick() {
+            backdating.startTick();
+        }
+
+        @Override
+        public void attackPeer(PeerConnection peer) {
+            backdating.attackPeer(peer);
+        }
+
+        @Override
+        public boolean permitsOutbound(PeerConnection peer, Message message) {
+            return backdating.permitsOutbound(peer, message);
+        }
+
+        @Override
+        public boolean permitsInbound(PeerConnection peer, Message message) {
+            if (message instanceof Message.Offer offer && answer != Answer.NONE) {
+                EventId tip = answer == Answer.INVENTED_TIP ? context.drawEventId() : offer.eventId();
+                peer.sendMessage(
+                        new Message.Receipt(roomId, offer.eventId(), answer != Answer.NOT_YET_HELD, List.of(tip)));
+            }
+            return true;
+        }
     }
 }

@@ -79,7 +79,7 @@ class RandomMessageTest {
                 case 4 -> new Heads(roomId, drawList(this::drawHead));
                 case 5 -> new UnknownRoom(roomId);
                 case 6 -> new Offer(roomId, drawId());
-                case 7 -> new Receipt(roomId, drawId(), random.nextBoolean());
+                case 7 -> new Receipt(roomId, drawId(), random.nextBoolean(), List.of(drawId()));
                 case 8 -> new HoldersQuery(roomId, drawNumber(), drawId(), random.nextInt(10_001));
                 case 9 -> new Response(drawNumber(), new byte[random.nextInt(3)]);
                 case 10 ->

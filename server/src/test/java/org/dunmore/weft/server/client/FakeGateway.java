@@ -60,8 +60,9 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public long getHandOverMillis(RoomId roomId, int position, String serverName) {
-        return -1;
+    public CompletableFuture<Boolean> handOverEvent(
+            RoomId roomId, int position, String serverName, long timeoutMillis) {
+        return new CompletableFuture<>();
     }
 
     @Override

@@ -5,17 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.AutoSealPolicy;
+import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link AutoSealPolicy} against federation and the clock, and authors the events that it asks for. */
-final class AutoSealer implements AutoSealPolicy.Transfers {
+/** Runs the {@link AutoSealPolicy} once a second, and authors the events that it asks for. */
+final class AutoSealer {
     private static final Logger LOG = LoggerFactory.getLogger(AutoSealer.class);
 
     private final ServerContext context;
@@ -24,26 +23,15 @@ final class AutoSealer implements AutoSealPolicy.Transfers {
         this.context = context;
     }
 
-    static void startPolling(ServerContext context) {
+    static void startPolling(ServerContext context, ViewRegistry views) {
         AutoSealer sealer = new AutoSealer(context);
-        AutoSealPolicy policy = new AutoSealPolicy(context.rooms(), sealer);
+        AutoSealPolicy policy = new AutoSealPolicy(context.rooms(), views, context.gateway()::handOverEvent);
         var _ = context.eventLoop().scheduleWithFixedDelay(() -> sealer.pollPolicy(policy), 1, 1, TimeUnit.SECONDS);
-    }
-
-    @Override
-    public long getHandOverMillis(Room room, StateEvent ban) {
-        return context.gateway()
-                .getHandOverMillis(room.getId(), ban.position(), Identifiers.getServerName(ban.stateKey()));
-    }
-
-    @Override
-    public int getPendingEventCount(Room room) {
-        return context.gateway().getRoomStatus(room.getId()).pendingEventCount();
     }
 
     private void pollPolicy(AutoSealPolicy policy) {
         if (context.commitGate().isStorageAvailable()) {
-            for (AutoSealPolicy.Action action : policy.poll(context.time().getMonotonicMillis())) {
+            for (AutoSealPolicy.Action action : policy.poll()) {
                 var _ = context.gateway()
                         .prepareSend(action.room().getId())
                         .thenRun(() -> authorSeal(action.room(), action.body()));

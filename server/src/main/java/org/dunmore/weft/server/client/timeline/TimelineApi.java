@@ -45,7 +45,7 @@ public final class TimelineApi {
                 new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp));
         sync = new SyncEndpoint(services, context.eventLoop(), context.time());
         rooms.addAppendListener(sync::handleAppend);
-        AutoSealer.startPolling(context);
+        AutoSealer.startPolling(context, services.views());
         context.gateway().addInviteListener(sync::wakeUser);
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(

@@ -2,71 +2,147 @@ package org.dunmore.weft.server.client.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** East never fetches West's events, as a server that ignores them. Each test ends the hand-overs itself. */
 class AutoSealTest extends TwoServerRoom {
-    @BeforeEach
-    void banBob() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ban", "kick", "demotion", "threshold"})
+    void sealsAUserWhoIgnoresAChangeAfterItsHandOver(String change) {
+        switch (change) {
+            case "ban" -> creator.setMembership(room, bob, "ban");
+            case "kick" -> creator.setMembership(room, bob, "leave");
+            case "demotion" -> creator.setLevel(room, bob, -1);
+            default -> creator.setState(room, EventTypes.POWER_LEVELS, "", "{'events_default':10}");
+        }
+        evadeUntilSealed();
+        sendFromBob("void");
+
+        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion");
+    }
+
+    @Test
+    void doesNotSealForEventsThatArriveUntilTheHandOverEnds() {
         creator.setMembership(room, bob, "ban");
-        west.handOverMillis = 0;
+        sendFromBob("first");
+        west.advanceSeconds(7200);
+        sendFromBob("second");
+        endHandOver(true);
+        west.advanceSeconds(7200);
+
+        assertThat(west.handOvers).hasSize(1);
+        assertThat(findSeal()).isNull();
     }
 
     @Test
-    void sealsOnlyForAMessageThatArrivesAMinuteAfterTheHandOver() {
-        west.advanceSeconds(58);
-        sendFromBob("in time");
-        west.advanceSeconds(30);
+    void doesNotSealADemotedUserWhoMayStillPost() {
+        creator.setLevel(room, bob, 50);
+        heal();
+        creator.setLevel(room, bob, 0);
+        sendFromBob("permitted");
+
+        assertThat(west.handOvers).isEmpty();
+    }
+
+    @Test
+    void doesNotSealAUserWhoWasPromotedDuringTheHandOver() {
+        creator.setLevel(room, bob, -1);
+        sendFromBob("concurrent");
+        endHandOver(true);
         sendFromBob("evasion");
-        sendFromBob("void");
+        creator.setLevel(room, bob, 0);
+        endHandOver(true);
 
-        assertThat(alice.readTexts(room)).containsExactly("in time", "evasion");
-    }
-
-    @Test
-    void doesNotSealWithoutAHandOver() {
-        west.handOverMillis = -1;
-        west.advanceSeconds(600);
-        sendFromBob("first");
-        sendFromBob("second");
-
-        assertThat(alice.readTexts(room)).containsExactly("first", "second");
-    }
-
-    @Test
-    void defersDuringACatchUpButNotIndefinitely() {
-        west.pendingEventCount = 50_000;
-        west.advanceSeconds(70);
-        sendFromBob("first");
-        sendFromBob("second");
-        west.advanceSeconds(600);
-        sendFromBob("void");
-
-        assertThat(alice.readTexts(room)).containsExactly("first", "second");
+        assertThat(findSeal()).isNull();
     }
 
     @Test
     void doesNotRepeatASealThatAModeratorLifted() {
-        west.advanceSeconds(70);
-        sendFromBob("first");
+        creator.setMembership(room, bob, "ban");
+        evadeUntilSealed();
         creator.setSeal(room, "user:" + bob.id(), false);
-        sendFromBob("second");
-        sendFromBob("third");
+        sendFromBob("permitted");
 
-        assertThat(alice.readTexts(room)).containsExactly("first", "second", "third");
+        assertThat(west.handOvers).hasSize(2);
+        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion", "permitted");
     }
 
     @Test
-    void liftsItsSealAfterAnUnban() {
-        west.advanceSeconds(70);
-        sendFromBob("evasion");
+    void banAfterASealDoesNotRevealVoidMessages() {
+        creator.setLevel(room, bob, -1);
+        evadeUntilSealed();
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("void");
+
+        assertThat(west.handOvers).hasSize(2);
+        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion");
+    }
+
+    @Test
+    void unbannedUserIsShownAtOnceAndTheEvasionStaysVoid() {
+        creator.setMembership(room, bob, "ban");
+        evadeUntilSealed();
+        sendFromBob("void");
         creator.setMembership(room, bob, "leave");
-        west.advanceSeconds(1);
         heal();
         bob.join(room);
         sendFromBob("returned");
 
-        assertThat(alice.readTexts(room)).containsExactly("evasion", "returned");
+        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion", "returned");
+        assertOneHistory();
+    }
+
+    /** The void redaction and the later one have one sender, target and branch. */
+    @Test
+    void promotedUserPostsAndRedactsAgain() {
+        creator.setLevel(room, bob, -1);
+        EventId target = bob.sendText(room, "target");
+        evadeUntilSealed();
+        bob.redact(room, target);
+        sendFromBob("void");
+        assertThat(alice.readTexts(room)).contains("target");
+        creator.setLevel(room, bob, 0);
+        heal();
+        bob.redact(room, target);
+        sendFromBob("returned");
+
+        assertThat(alice.readTexts(room)).contains("returned").doesNotContain("target", "void");
+        assertOneHistory();
+    }
+
+    @Test
+    void sealSparesNothingIfItsIgnoredEventIsNotAStateEvent() {
+        EventId message = alice.sendText(room, "message");
+        creator.setState(
+                room, EventTypes.SEAL, "user:" + bob.id(), "{'sealed':true,'ignored_event':'" + message + "'}");
+        heal();
+        sendFromBob("void");
+
+        assertThat(alice.readTexts(room)).containsExactly("message");
+    }
+
+    private void evadeUntilSealed() {
+        sendFromBob("concurrent");
+        endHandOver(false);
+        sendFromBob("evasion");
+        assertThat(findSeal()).isNull();
+        endHandOver(false);
+        assertThat(findSeal()).isNotNull();
+    }
+
+    private @Nullable StateEvent findSeal() {
+        return west.getRoom(room).getCurrentState().get(EventTypes.SEAL, "user:" + bob.id());
+    }
+
+    private void endHandOver(boolean confirmed) {
+        assertThat(west.handOvers.getLast().complete(confirmed)).isTrue();
+        west.advanceSeconds(1);
     }
 
     private void sendFromBob(String text) {

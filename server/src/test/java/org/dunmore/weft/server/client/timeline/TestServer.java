@@ -8,7 +8,6 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,8 +38,7 @@ final class TestServer implements TimeSource, CommitGate {
     final TestUserData userData = new TestUserData();
     final List<RoomGateway.RemoteInvite> remoteInvites = new ArrayList<>();
     long wallMillis = 1_800_000_000_000L;
-    long handOverMillis = -1;
-    int pendingEventCount;
+    final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
     KeyValueStore store;
     RoomRegistry rooms;
@@ -189,8 +187,10 @@ final class TestServer implements TimeSource, CommitGate {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getInvites" -> remoteInvites;
                     case "prepareSend" -> awaitDurable();
-                    case "getHandOverMillis" -> handOverMillis;
-                    case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
+                    case "handOverEvent" -> {
+                        handOvers.add(new CompletableFuture<>());
+                        yield handOvers.getLast();
+                    }
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
     }
