@@ -29,6 +29,17 @@ public final class PowerLevels {
     private static final String[] PROPERTY_NAMES = {
         "users_default", "events_default", "state_default", "ban", "redact", "kick", "invite"
     };
+
+    // Indexes into PROPERTY_NAMES and Thresholds.properties.
+    private static final int USERS_DEFAULT_INDEX = 0;
+    private static final int EVENTS_DEFAULT_INDEX = 1;
+    private static final int STATE_DEFAULT_INDEX = 2;
+    private static final int BAN_INDEX = 3;
+    private static final int REDACT_INDEX = 4;
+    private static final int KICK_INDEX = 5;
+    private static final int INVITE_INDEX = 6;
+
+    private static final long MODERATOR_LEVEL = 50;
     private static final long[] NO_PROPERTIES = {ABSENT, ABSENT, ABSENT, ABSENT, ABSENT, ABSENT, ABSENT};
 
     /** The levels of a state that has no create event. */
@@ -75,27 +86,27 @@ public final class PowerLevels {
     }
 
     public long getDefaultUserLevel() {
-        return getProperty(0, 0);
+        return getProperty(USERS_DEFAULT_INDEX, 0);
     }
 
     long getDefaultMessageLevel() {
-        return getProperty(1, 0);
+        return getProperty(EVENTS_DEFAULT_INDEX, 0);
     }
 
     public long getBanLevel() {
-        return getProperty(3, 50);
+        return getProperty(BAN_INDEX, MODERATOR_LEVEL);
     }
 
     public long getRedactLevel() {
-        return getProperty(4, 50);
+        return getProperty(REDACT_INDEX, MODERATOR_LEVEL);
     }
 
     public long getKickLevel() {
-        return getProperty(5, 50);
+        return getProperty(KICK_INDEX, MODERATOR_LEVEL);
     }
 
     public long getInviteLevel() {
-        return getProperty(6, 0);
+        return getProperty(INVITE_INDEX, 0);
     }
 
     /** Returns the level needed to send an event of {@code type}, other than a member event or a seal. */
@@ -107,7 +118,7 @@ public final class PowerLevels {
         if (level != null) {
             return level;
         }
-        return isState ? getProperty(2, 50) : getDefaultMessageLevel();
+        return isState ? getProperty(STATE_DEFAULT_INDEX, MODERATOR_LEVEL) : getDefaultMessageLevel();
     }
 
     /** Returns whether {@code level} exceeds the default level and that of every user of {@code serverName}. */

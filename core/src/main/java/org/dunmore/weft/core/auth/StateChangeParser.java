@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.auth;
 
 import static java.util.Objects.requireNonNull;
+import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +31,12 @@ public final class StateChangeParser {
     public StateChange parseCreate(EventBody body) {
         ObjectNode content = parseContent(body);
         JsonNode version = content.get("room_version");
-        require(version == null || getText(version).equals(ROOM_VERSION), "room_version is not \"12\"");
+        requireRule(version == null || getText(version).equals(ROOM_VERSION), "room_version is not \"12\"");
         StateKey sender = keys.internUser(body.sender(), "sender");
         List<StateKey> creators = new ArrayList<>(List.of(sender));
         JsonNode additionalCreators = content.get("additional_creators");
         if (additionalCreators != null) {
-            require(additionalCreators.isArray(), "additional_creators is not an array");
+            requireRule(additionalCreators.isArray(), "additional_creators is not an array");
             for (JsonNode creator : additionalCreators) {
                 creators.add(keys.internUser(getText(creator), "an element of additional_creators"));
             }
@@ -61,8 +62,8 @@ public final class StateChangeParser {
             EventBody body, StateChange create, PowerLevels levelsBefore, boolean followsCreate) {
         String type = body.type();
         String stateKey = requireNonNull(body.stateKey());
-        require(!type.equals(EventTypes.CREATE), AuthRules.CREATE_NOT_ROOT);
-        require(
+        requireRule(!type.equals(EventTypes.CREATE), AuthRules.CREATE_NOT_ROOT);
+        requireRule(
                 create.kind() != Kind.UNFEDERATED_CREATE
                         || Identifiers.getServerName(body.sender())
                                 .equals(Identifiers.getServerName(
@@ -88,7 +89,7 @@ public final class StateChangeParser {
             target = keys.internUser(stateKey.substring(StateChange.USER_SEAL_PREFIX.length()), "the seal's target");
         } else if (type.equals(EventTypes.SEAL)) {
             kind = Kind.SERVER_SEAL;
-            require(
+            requireRule(
                     stateKey.startsWith(StateChange.SERVER_SEAL_PREFIX)
                             && Identifiers.isServerName(stateKey.substring(StateChange.SERVER_SEAL_PREFIX.length())),
                     "a seal's state_key must be 'user:' and a user ID, or 'server:' and a server name");
@@ -100,7 +101,7 @@ public final class StateChangeParser {
             JsonNode rule = content.path("join_rule");
             joinRule = rule.isString() ? JoinRule.parse(rule.stringValue()) : JoinRule.INVITE;
         } else if (!type.equals(EventTypes.THIRD_PARTY_INVITE)) {
-            require(
+            requireRule(
                     !stateKey.startsWith("@") || stateKey.equals(body.sender()),
                     "a state_key that starts with '@' must equal the sender");
         }
@@ -109,9 +110,10 @@ public final class StateChangeParser {
 
     private static Membership parseMembership(ObjectNode content) {
         Membership membership = Membership.parse(getText(content.path("membership")));
-        require(membership != Membership.NONE, "membership is not one of join, invite, leave, ban and knock");
-        require(!content.has("join_authorised_via_users_server"), "join_authorised_via_users_server is not supported");
-        require(
+        requireRule(membership != Membership.NONE, "membership is not one of join, invite, leave, ban and knock");
+        requireRule(
+                !content.has("join_authorised_via_users_server"), "join_authorised_via_users_server is not supported");
+        requireRule(
                 membership != Membership.INVITE || !content.has("third_party_invite"),
                 "third_party_invite is not supported");
         return membership;
@@ -127,11 +129,5 @@ public final class StateChangeParser {
 
     private static String getText(JsonNode value) {
         return value.isString() ? value.stringValue() : "";
-    }
-
-    private static void require(boolean condition, String violation) {
-        if (!condition) {
-            throw new MalformedDataException(violation);
-        }
     }
 }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.codec;
 
+import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
+
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -38,9 +40,9 @@ public final class Json {
             return null;
         }
         try (JsonParser parser = MAPPER.createParser(text)) {
-            require(parser.nextToken() == JsonToken.START_OBJECT, "content is not an object");
+            requireRule(parser.nextToken() == JsonToken.START_OBJECT, "content is not an object");
             ObjectNode object = readObject(parser, 1);
-            require(parser.nextToken() == null, "content has trailing data");
+            requireRule(parser.nextToken() == null, "content has trailing data");
             return object;
         } catch (JacksonException | MalformedDataException e) {
             return null;
@@ -48,18 +50,18 @@ public final class Json {
     }
 
     private static ObjectNode readObject(JsonParser parser, int depth) {
-        require(depth <= MAX_DEPTH, "nesting exceeds MAX_DEPTH");
+        requireRule(depth <= MAX_DEPTH, "nesting exceeds MAX_DEPTH");
         ObjectNode object = NODES.objectNode();
         while (parser.nextToken() != JsonToken.END_OBJECT) {
             String name = requireScalarValues(parser.currentName());
             parser.nextToken();
-            require(object.replace(name, readValue(parser, depth)) == null, "object has a duplicate name");
+            requireRule(object.replace(name, readValue(parser, depth)) == null, "object has a duplicate name");
         }
         return object;
     }
 
     private static ArrayNode readArray(JsonParser parser, int depth) {
-        require(depth <= MAX_DEPTH, "nesting exceeds MAX_DEPTH");
+        requireRule(depth <= MAX_DEPTH, "nesting exceeds MAX_DEPTH");
         ArrayNode array = NODES.arrayNode();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             array.add(readValue(parser, depth));
@@ -80,9 +82,9 @@ public final class Json {
     }
 
     private static JsonNode readNumber(JsonParser parser) {
-        require(parser.getStringLength() <= MAX_NUMBER_LENGTH, "number exceeds MAX_NUMBER_LENGTH");
+        requireRule(parser.getStringLength() <= MAX_NUMBER_LENGTH, "number exceeds MAX_NUMBER_LENGTH");
         if (parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
-            require(Double.isFinite(parser.getDoubleValue()), "number overflows binary64");
+            requireRule(Double.isFinite(parser.getDoubleValue()), "number overflows binary64");
             return NODES.numberNode(parser.getDoubleValue());
         }
         return switch (parser.getNumberType()) {
@@ -96,17 +98,11 @@ public final class Json {
         int index = 0;
         while (index < text.length()) {
             int codePoint = text.codePointAt(index);
-            require(
+            requireRule(
                     codePoint < Character.MIN_SURROGATE || codePoint > Character.MAX_SURROGATE,
                     "string has an unpaired surrogate");
             index += Character.charCount(codePoint);
         }
         return text;
-    }
-
-    private static void require(boolean condition, String violation) {
-        if (!condition) {
-            throw new MalformedDataException(violation);
-        }
     }
 }

@@ -11,4 +11,11 @@ public final class MalformedDataException extends RuntimeException {
     public MalformedDataException(String message, Throwable cause) {
         super(message, cause);
     }
+
+    /** Throws an instance with the message {@code violation} unless {@code condition} holds. */
+    public static void requireRule(boolean condition, String violation) {
+        if (!condition) {
+            throw new MalformedDataException(violation);
+        }
+    }
 }

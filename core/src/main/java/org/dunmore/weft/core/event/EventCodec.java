@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.event;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -39,11 +40,11 @@ public final class EventCodec {
             EventId[] parents,
             long timestamp,
             EventBody body) {
-        require(parents.length <= Event.MAX_PARENTS, "event has more than 64 parents");
+        requireRule(parents.length <= Event.MAX_PARENTS, "event has more than 64 parents");
         EventId.sort(parents);
         validateLinks(roomReference, sequence, previous, parents);
         validateBody(roomReference, body);
-        require(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
+        requireRule(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
         writeFields(roomReference, origin, sequence, previous, parents, timestamp, body);
         EventId id = new EventId(sha256.hash(scratch.getBuffer(), 0, scratch.size()));
         return new Event(id, roomReference, origin, sequence, previous, parents, timestamp, body);
@@ -64,7 +65,7 @@ public final class EventCodec {
     /** Decodes a canonical encoding, and checks {@code content} against its content hash. */
     public Event decode(byte[] encoded, byte[] content) {
         ByteReader reader = new ByteReader(encoded);
-        require(reader.readByte() == FORMAT_VERSION, "unsupported event format version");
+        requireRule(reader.readByte() == FORMAT_VERSION, "unsupported event format version");
         EventId roomReference = EventId.read(reader);
         ServerKey origin = ServerKey.read(reader);
         int sequence = reader.readVarint();
@@ -82,7 +83,7 @@ public final class EventCodec {
                 parents,
                 reader.readLong(),
                 new EventBody(sender, type, stateKey, content));
-        require(Arrays.equals(encoded, scratch.toByteArray()), "encoding is not canonical or content hash differs");
+        requireRule(Arrays.equals(encoded, scratch.toByteArray()), "encoding is not canonical or content hash differs");
         return event;
     }
 
@@ -116,42 +117,37 @@ public final class EventCodec {
 
     private void writeIdentifier(String text) {
         byte[] bytes = text.getBytes(UTF_8);
-        require(bytes.length <= Identifiers.MAX_BYTES, "sender, type or state key exceeds 255 bytes");
+        requireRule(bytes.length <= Identifiers.MAX_BYTES, "sender, type or state key exceeds 255 bytes");
         scratch.writeSizedBytes(bytes);
     }
 
     private static void validateLinks(EventId roomReference, int sequence, EventId previous, EventId[] parents) {
-        require(sequence >= 1, "sequence is below 1");
-        require((sequence == 1) == previous.equals(EventId.ZERO), "previous must be absent exactly at sequence 1");
-        require(
+        requireRule(sequence >= 1, "sequence is below 1");
+        requireRule((sequence == 1) == previous.equals(EventId.ZERO), "previous must be absent exactly at sequence 1");
+        requireRule(
                 roomReference.equals(EventId.ZERO) == (sequence == 1 && parents.length == 0),
                 "room ID must be absent exactly in an event without parents");
         EventId lastParent = EventId.ZERO;
         for (EventId parent : parents) {
-            require(!parent.equals(lastParent) && !parent.equals(previous), "event cites a parent twice or cites zero");
+            requireRule(
+                    !parent.equals(lastParent) && !parent.equals(previous), "event cites a parent twice or cites zero");
             lastParent = parent;
         }
     }
 
     private static void validateBody(EventId roomReference, EventBody body) {
-        require(body.content().length <= EventBody.MAX_CONTENT_BYTES, "content exceeds 65536 bytes");
+        requireRule(body.content().length <= EventBody.MAX_CONTENT_BYTES, "content exceeds 65536 bytes");
         if (body.isMerge()) {
-            require(
+            requireRule(
                     body.type().isEmpty() && !body.isState() && body.content().length == 0,
                     "an event without a sender must have no type, state key or content");
         } else {
-            require(!body.type().isEmpty(), "type is empty");
+            requireRule(!body.type().isEmpty(), "type is empty");
         }
         if (roomReference.equals(EventId.ZERO)) {
-            require(
+            requireRule(
                     body.type().equals(EventTypes.CREATE) && "".equals(body.stateKey()),
                     "an event without parents must be m.room.create with an empty state key");
-        }
-    }
-
-    private static void require(boolean condition, String violation) {
-        if (!condition) {
-            throw new MalformedDataException(violation);
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.core.graph;
 
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoomServers {
     private final Room room;
     private final Map<String, Integer> joinedCounts = new TreeMap<>();
-    private final Map<String, StateEvent> invitesByUser = new TreeMap<>();
+
     private RoomState countedState = RoomState.EMPTY;
     private int countedFrontier = StateGraph.EMPTY_FRONTIER;
     private int version;
@@ -26,7 +25,7 @@ public final class RoomServers {
         this.room = room;
     }
 
-    /** Returns a number that changes whenever {@link #getJoinedServers()} or {@link #getInvites()} does. */
+    /** Returns a number that changes whenever {@link #getJoinedServers()} or an invite does. */
     public int getVersion() {
         updateCounts();
         return version;
@@ -41,12 +40,6 @@ public final class RoomServers {
     public boolean isJoined(String serverName) {
         updateCounts();
         return joinedCounts.containsKey(serverName);
-    }
-
-    /** Returns the member events of the users who are invited. */
-    public Collection<StateEvent> getInvites() {
-        updateCounts();
-        return Collections.unmodifiableCollection(invitesByUser.values());
     }
 
     /** Returns the position of the latest event that ended a join of a user of {@code serverName}, or -1. */
@@ -106,7 +99,7 @@ public final class RoomServers {
             joinedCounts.merge(Identifiers.getServerName(event.stateKey()), delta, (a, b) -> a + b == 0 ? null : a + b);
             version += serverCount == joinedCounts.size() ? 0 : 1;
         } else if (event.membership() == Membership.INVITE) {
-            invitesByUser.compute(event.stateKey(), (_, _) -> delta > 0 ? event : null);
+
             version++;
         }
     }
