@@ -1,17 +1,10 @@
 package org.dunmore.weft.server.http;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -25,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.server.storage.CommitGate;
+import org.dunmore.weft.server.transport.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener whose connections and handlers all run on one epoll event loop. */
@@ -33,7 +27,7 @@ public final class HttpServer {
     private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
 
     private static final int MAX_HEADER_BYTES = 8192;
-    private static final int ACCEPT_BACKLOG = 4096;
+
     private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
 
     final Router router;
@@ -45,7 +39,6 @@ public final class HttpServer {
     private final EventLoop eventLoop;
     private final Map<InetAddress, SequencedSet<HttpConnection>> connectionsByAddress = new HashMap<>();
     private int connectionCount;
-    private @Nullable Channel listener;
 
     public HttpServer(EventLoop eventLoop, CommitGate commitGate, Router router, HttpLimits limits) {
         this.eventLoop = eventLoop;
@@ -55,43 +48,19 @@ public final class HttpServer {
     }
 
     /**
-     * Starts to listen. Call it once, from any thread.
+     * Listens until the event loop stops. Call it once, from any thread.
      *
      * @param tls null for plain HTTP
      * @return the bound address, or the cause of the failure
      */
     public CompletableFuture<InetSocketAddress> bind(InetSocketAddress address, @Nullable SslContext tls) {
-        CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
-        ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoop)
-                .channel(EpollServerSocketChannel.class)
-                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        acceptConnection(channel, tls);
-                    }
-                })
-                .bind(address);
-        binding.addListener(outcome -> {
-            if (outcome.isSuccess()) {
-                listener = binding.channel();
-                scheduleTimeoutChecks(binding.channel());
-                result.complete((InetSocketAddress) binding.channel().localAddress());
-            } else {
-                result.completeExceptionally(outcome.cause());
-            }
-        });
-        return result;
-    }
-
-    /** Closes the listener and every connection. Call it on the event loop. */
-    public void close() {
-        if (listener != null) {
-            var _ = listener.close();
-        }
-        listConnections().forEach(HttpConnection::close);
+        long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
+        var _ = eventLoop.scheduleWithFixedDelay(
+                () -> listConnections().forEach(HttpConnection::closeIfTimedOut),
+                intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
+        return Sockets.listen(eventLoop, address, channel -> acceptConnection(channel, tls));
     }
 
     /** Returns the number of open connections. Call it on the event loop. */
@@ -145,15 +114,5 @@ public final class HttpServer {
 
     private List<HttpConnection> listConnections() {
         return connectionsByAddress.values().stream().flatMap(Set::stream).toList();
-    }
-
-    private void scheduleTimeoutChecks(Channel boundListener) {
-        long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
-        ScheduledFuture<?> checks = eventLoop.scheduleWithFixedDelay(
-                () -> listConnections().forEach(HttpConnection::closeIfTimedOut),
-                intervalMillis,
-                intervalMillis,
-                TimeUnit.MILLISECONDS);
-        boundListener.closeFuture().addListener(_ -> checks.cancel(false));
     }
 }

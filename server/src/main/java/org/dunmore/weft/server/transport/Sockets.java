@@ -1,7 +1,6 @@
 package org.dunmore.weft.server.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -10,6 +9,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -33,15 +33,15 @@ public final class Sockets {
 
     /** Passes each channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
     public static CompletableFuture<InetSocketAddress> listen(
-            EventLoop eventLoop, InetSocketAddress address, Consumer<Channel> initializer) {
+            EventLoop eventLoop, InetSocketAddress address, Consumer<SocketChannel> initializer) {
         CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
                 .channelFactory(EpollServerSocketChannel::new)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
+                .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
-                    protected void initChannel(Channel channel) {
+                    protected void initChannel(SocketChannel channel) {
                         initializer.accept(channel);
                     }
                 })
