@@ -82,17 +82,14 @@ public final class Chains {
         if (sequence >= branch.headSequence) {
             return branch.headPosition;
         }
-        int[] position = {branch.firstPosition};
-        if (sequence > branch.firstSequence) {
-            store.scanBackward(
-                    Table.BRANCH_INDEX.createKey(roomNumber, branch.index),
-                    Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence + 1),
-                    (_, value) -> {
-                        position[0] = new ByteReader(value).readVarint();
-                        return false;
-                    });
+        if (sequence <= branch.firstSequence) {
+            return branch.firstPosition;
         }
-        return position[0];
+        Integer position = store.findLast(
+                Table.BRANCH_INDEX.createKey(roomNumber, branch.index),
+                Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence + 1),
+                (_, value) -> new ByteReader(value).readVarint());
+        return position == null ? branch.firstPosition : position;
     }
 
     List<Branch> getBranchesByHeadPosition() {

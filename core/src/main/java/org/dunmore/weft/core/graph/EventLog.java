@@ -36,10 +36,11 @@ final class EventLog {
         this.store = store;
         this.roomNumber = roomNumber;
         this.caches = caches;
-        store.scanBackward(Table.SEGMENTS.createKey(roomNumber), Table.SEGMENTS.createKey(roomNumber + 1), (key, _) -> {
-            length = new ByteReader(key, key.length - Integer.BYTES, key.length).readInt() + Segment.ROW_COUNT;
-            return false;
-        });
+        Integer lastSegmentStart = store.findLast(
+                Table.SEGMENTS.createKey(roomNumber),
+                Table.SEGMENTS.createKey(roomNumber + 1),
+                (key, _) -> ByteReader.getInt(key, key.length - Integer.BYTES));
+        length = lastSegmentStart == null ? 0 : lastSegmentStart + Segment.ROW_COUNT;
         int tailStart = length;
         store.scanPrefix(Table.TAIL_ROWS.createKey(roomNumber), (_, value) -> {
             ByteReader reader = new ByteReader(value);

@@ -1,6 +1,9 @@
 package org.dunmore.weft.core.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,16 @@ public interface KeyValueStore {
         byte[] endKey = Arrays.copyOf(prefix, length);
         endKey[length - 1]++;
         scan(prefix, endKey, visitor);
+    }
+
+    /** Returns what {@code decoder} makes of the last key and value in the range of {@link #scan}, or null if it is empty. */
+    default <T> @Nullable T findLast(byte[] startKey, byte[] endKey, BiFunction<byte[], byte[], T> decoder) {
+        List<T> results = new ArrayList<>(1);
+        scanBackward(startKey, endKey, (key, value) -> {
+            results.add(decoder.apply(key, value));
+            return false;
+        });
+        return results.isEmpty() ? null : results.getFirst();
     }
 
     /** Receives the entries of a scan. */

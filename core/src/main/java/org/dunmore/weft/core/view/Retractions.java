@@ -66,15 +66,11 @@ public final class Retractions {
 
     /** Returns the length of the stored list of {@code room}. */
     public static int readCount(KeyValueStore store, Room room) {
-        int[] count = {0};
-        store.scanBackward(
+        Integer lastIndex = store.findLast(
                 Table.RETRACTIONS.createKey(room.getNumber()),
                 Table.RETRACTIONS.createKey(room.getNumber() + 1),
-                (key, _) -> {
-                    count[0] = readLastPart(key) + 1;
-                    return false;
-                });
-        return count[0];
+                (key, _) -> readLastPart(key));
+        return lastIndex == null ? 0 : lastIndex + 1;
     }
 
     public int getCount() {

@@ -81,18 +81,15 @@ public final class LateArrivals {
 
     /** Returns the last recorded append that starts at or before {@code position}. */
     private @Nullable Append findAppend(Room room, int position) {
-        List<Append> appends = new ArrayList<>(1);
-        context.store()
-                .scanBackward(
+        return context.store()
+                .findLast(
                         Table.LATE_ARRIVALS.createKey(room.getNumber()),
                         Table.LATE_ARRIVALS.createKey(room.getNumber(), position + 1),
                         (key, value) -> {
-                            int startPosition = new ByteReader(key, key.length - Integer.BYTES, key.length).readInt();
+                            int startPosition = ByteReader.getInt(key, key.length - Integer.BYTES);
                             ByteReader reader = new ByteReader(value);
-                            appends.add(new Append(startPosition, reader.readInt(), reader.readLong()));
-                            return false;
+                            return new Append(startPosition, reader.readInt(), reader.readLong());
                         });
-        return appends.isEmpty() ? null : appends.getFirst();
     }
 
     private static boolean isLateMessage(StoredEvent event, long arrivalMillis) {

@@ -3,11 +3,9 @@ package org.dunmore.weft.server.client.timeline;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -130,16 +128,13 @@ final class SyncTokens {
 
     /** Returns the lengths at the start of a boot, or null if the room did not exist then. */
     private @Nullable Lengths findLengths(int roomNumber, int bootIndex) {
-        List<Lengths> found = new ArrayList<>(1);
-        store.scanBackward(
+        return store.findLast(
                 Table.BOOT_LENGTHS.createKey(roomNumber),
                 Table.BOOT_LENGTHS.createKey(roomNumber, bootIndex + 1),
                 (_, value) -> {
                     ByteReader reader = new ByteReader(value);
-                    found.add(new Lengths(reader.readInt(), reader.readInt()));
-                    return false;
+                    return new Lengths(reader.readInt(), reader.readInt());
                 });
-        return found.isEmpty() ? null : found.getFirst();
     }
 
     private static byte[] createBootKey(long bootId) {
