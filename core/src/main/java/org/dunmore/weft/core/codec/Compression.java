@@ -4,15 +4,17 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.lang.ref.Cleaner;
 
 /** Length-prefixed blocks that are zstd-compressed where that makes them shorter. Not thread-safe. */
 public final class Compression {
-    // Native contexts hold megabytes and have no finalizer, so each thread keeps one pair for its lifetime.
-    private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR = ThreadLocal.withInitial(ZstdCompressCtx::new);
-    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+    private static final Cleaner CLEANER = Cleaner.create();
+    private static final ThreadLocal<Contexts> CONTEXTS = ThreadLocal.withInitial(Compression::createContexts);
 
     private final int level;
     private final int minBytes;
+
+    private record Contexts(ZstdCompressCtx compressor, ZstdDecompressCtx decompressor) {}
 
     /** Blocks shorter than {@code minBytes} are left uncompressed. */
     public Compression(int level, int minBytes) {
@@ -24,8 +26,10 @@ public final class Compression {
     public void writeBlock(byte[] source, int offset, int length, ByteWriter output) {
         if (length >= minBytes) {
             byte[] frame = new byte[(int) Zstd.compressBound(length)];
-            int frameLength =
-                    COMPRESSOR.get().setLevel(level).compressByteArray(frame, 0, frame.length, source, offset, length);
+            int frameLength = CONTEXTS.get()
+                    .compressor
+                    .setLevel(level)
+                    .compressByteArray(frame, 0, frame.length, source, offset, length);
             if (frameLength + 3 < length) {
                 output.writeVarint(2L * length + 1).writeVarint(frameLength).writeBytes(frame, 0, frameLength);
                 return;
@@ -47,8 +51,9 @@ public final class Compression {
         ByteReader frame = input.readSection();
         byte[] block = new byte[length];
         try {
-            int actualLength = DECOMPRESSOR
-                    .get()
+            requireSingleFrame(frame);
+            int actualLength = CONTEXTS.get()
+                    .decompressor
                     .decompressByteArray(block, 0, length, frame.getBuffer(), frame.getOffset(), frame.getRemaining());
             if (actualLength != length) {
                 throw new MalformedDataException("zstd frame holds " + actualLength + " bytes, declared " + length);
@@ -57,5 +62,21 @@ public final class Compression {
             throw new MalformedDataException("invalid zstd frame: " + e.getMessage(), e);
         }
         return block;
+    }
+
+    /** Contexts hold megabytes of native memory and have no finalizer, and each reload of a server ends a thread. */
+    private static Contexts createContexts() {
+        Contexts contexts = new Contexts(new ZstdCompressCtx(), new ZstdDecompressCtx());
+        CLEANER.register(contexts, contexts.compressor::close);
+        CLEANER.register(contexts, contexts.decompressor::close);
+        return contexts;
+    }
+
+    /** The library also accepts several frames, and skippable ones with any content. */
+    private static void requireSingleFrame(ByteReader frame) {
+        int length = frame.getRemaining();
+        if (length == 0 || Zstd.findFrameCompressedSize(frame.getBuffer(), frame.getOffset(), length) != length) {
+            throw new MalformedDataException("compressed block is not exactly one zstd frame");
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PemFiles;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.config.TextFiles;
@@ -47,7 +48,8 @@ abstract class DataCommand implements Callable<Integer> {
     /** Returns a new directory beside {@code target}, so that {@code target} itself is never incomplete. */
     private static Path createStagingDirectory(Path target) throws IOException {
         Path absolute = target.toAbsolutePath().normalize();
-        Path parent = Files.createDirectories(requireNonNull(absolute.getParent()));
+        Path parent = requireNonNull(absolute.getParent());
+        DurableFiles.createDirectories(parent);
         return Files.createTempDirectory(parent, absolute.getFileName() + ".partial-");
     }
 

@@ -53,9 +53,11 @@ public final class TextFiles {
 
     private static void createFile(Path file, String text, String permissions) {
         try {
-            Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+            Path directory = requireNonNull(file.toAbsolutePath().getParent());
+            DurableFiles.createDirectories(directory);
             Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
             Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            DurableFiles.syncPath(directory);
         } catch (IOException e) {
             throw new ConfigException("cannot create " + file + ": " + describeFailure(e), e);
         }

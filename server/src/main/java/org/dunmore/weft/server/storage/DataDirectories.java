@@ -1,14 +1,15 @@
 package org.dunmore.weft.server.storage;
 
 import static java.util.Objects.requireNonNull;
+import static org.dunmore.weft.server.config.DurableFiles.syncPath;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.dunmore.weft.server.config.DurableFiles;
 
 /** File operations on databases that are not open: checkpoints, backups and stopped servers' data directories. */
 public final class DataDirectories {
@@ -16,7 +17,7 @@ public final class DataDirectories {
 
     /** Creates {@code directory} and its missing parents with mode 0700. */
     public static void createPrivateDirectory(Path directory) throws IOException {
-        Files.createDirectories(
+        DurableFiles.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
@@ -50,12 +51,6 @@ public final class DataDirectories {
     public static List<Path> listEntries(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.sorted().toList();
-        }
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 }

@@ -27,7 +27,7 @@ public final class DataVerifier {
         if (!Database.exists(directory)) {
             throw new ConfigException(directory + " holds no Weft data");
         }
-        try (Database database = new Database(directory)) {
+        try (Database database = Database.openForVerification(directory)) {
             // RocksDB verifies the checksum of every block and value that it reads.
             database.scan(new byte[] {0}, new byte[] {(byte) 0xFF}, true, (_, _) -> true);
             KeyValueStore store = new OverlayStore(database);

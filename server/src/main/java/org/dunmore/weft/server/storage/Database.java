@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -24,6 +25,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -42,6 +44,7 @@ public final class Database implements AutoCloseable {
     private static final int MIN_BLOB_BYTES = 4096;
 
     private static final int MAX_OPEN_FILES = 512;
+    private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.(log|sst|blob)");
 
     static {
         RocksDB.loadLibrary();
@@ -50,20 +53,33 @@ public final class Database implements AutoCloseable {
     private final Path directory;
     private final LRUCache blockCache;
     private final BloomFilter filter;
+    private final EngineLogger logger = new EngineLogger();
     private final Options options;
     private final RocksDB rocks;
 
-    /** Opens the database, or creates it. Fails if another process has it open. */
+    /**
+     * Opens the database, or creates it. Fails if another process has it open. Drops the write-ahead log from its first
+     * damaged record on, with a warning, because a power loss can leave such a record.
+     */
     public Database(Path directory) {
+        this(directory, WALRecoveryMode.PointInTimeRecovery);
+    }
+
+    private Database(Path directory, WALRecoveryMode recoveryMode) {
         this.directory = directory;
         blockCache = new LRUCache(BLOCK_CACHE_BYTES, 0);
         filter = new BloomFilter(10);
         options = createOptions(
-                new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter));
+                        new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter))
+                .setWalRecoveryMode(recoveryMode);
+        options.setLogger(logger);
         try {
             DataDirectories.createPrivateDirectory(directory);
             requireUnlocked(directory);
+            requireCompleteOrNew(directory);
             rocks = RocksDB.open(options, directory.toString());
+            // Later warnings report write stalls, which are normal in a catch-up.
+            logger.setInfoLogLevel(InfoLogLevel.ERROR_LEVEL);
         } catch (ConfigException e) {
             closeOptions();
             throw e;
@@ -78,6 +94,11 @@ public final class Database implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    /** Like the constructor, but fails on a damaged record of the write-ahead log, and leaves that log as it is. */
+    static Database openForVerification(Path directory) {
+        return new Database(directory, WALRecoveryMode.TolerateCorruptedTailRecords);
     }
 
     /** Returns whether {@code directory} holds a database. */
@@ -153,8 +174,14 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Applies {@code writes} atomically. With {@code sync}, returns when they and all earlier writes are durable. */
-    void writeBatch(List<Write> writes, boolean sync) {
+    /**
+     * Applies {@code writes} atomically. With {@code sync}, returns when they and all earlier writes are durable.
+     *
+     * <p>RocksDB starts a new log file when the memtable is full or a checkpoint begins, without a sync of the old one.
+     * After a power loss it would replay the new file even if the old one lost its end. So this syncs before the first
+     * case, and waits for the second.
+     */
+    synchronized void writeBatch(List<Write> writes, boolean sync) {
         try (WriteBatch batch = new WriteBatch();
                 WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
             for (Write write : writes) {
@@ -167,15 +194,35 @@ public final class Database implements AutoCloseable {
             }
             // A synchronous write, even an empty one, syncs every log file that holds unsynced data.
             rocks.write(writeOptions, batch);
+            if (!sync && isMemtableNearlyFull()) {
+                rocks.syncWal();
+            }
         } catch (RocksDBException e) {
             throw new StorageException("cannot write to " + directory, e);
         }
+    }
+
+    /** RocksDB replaces a memtable at no less than 80% of its limit. */
+    boolean isMemtableNearlyFull() throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.cur-size-active-mem-table") >= MEMTABLE_BYTES * 3 / 4;
     }
 
     @Override
     public synchronized void close() {
         rocks.close();
         closeOptions();
+    }
+
+    /** RocksDB would create a new CURRENT, and at the next start delete every table as obsolete. */
+    private static void requireCompleteOrNew(Path directory) throws IOException {
+        if (!exists(directory)
+                && DataDirectories.listEntries(directory).stream()
+                        .anyMatch(file -> DATA_FILE_NAME
+                                .matcher(String.valueOf(file.getFileName()))
+                                .matches())) {
+            throw new ConfigException("data_directory " + directory
+                    + " holds data but lacks the file CURRENT; restore a backup, or move the directory away");
+        }
     }
 
     private void checkFormatVersion() {
@@ -211,10 +258,7 @@ public final class Database implements AutoCloseable {
                 .setMaxFileOpeningThreads(1)
                 .setCompactionReadaheadSize(256 << 10)
                 .setStatsDumpPeriodSec(0)
-                .setStatsPersistPeriodSec(0)
-                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-                .setKeepLogFileNum(3)
-                .setMaxLogFileSize(1 << 20);
+                .setStatsPersistPeriodSec(0);
         return result.setTableFormatConfig(tableConfig);
     }
 
@@ -222,6 +266,7 @@ public final class Database implements AutoCloseable {
         options.close();
         filter.close();
         blockCache.close();
+        logger.close();
     }
 
     /** A put, or a delete if {@code value} is null. */

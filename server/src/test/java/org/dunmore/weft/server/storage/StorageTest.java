@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -122,6 +126,66 @@ class StorageTest {
             database.writeBatch(List.of(new Write(Table.FORMAT_VERSION.createKey(), new byte[] {0, 0, 0, 99})), true);
         }
         assertThatThrownBy(() -> new Database(directory)).hasMessageContaining("format version 99");
+    }
+
+    /** The sync that prevents a gap between two log files depends on when RocksDB replaces a memtable. */
+    @Test
+    void newLogFileFollowsOnlyANearlyFullMemtable() throws Exception {
+        Random random = new Random(1);
+        Set<Path> logFiles = new HashSet<>();
+        try (Database database = new Database(directory)) {
+            logFiles.addAll(listFiles(".log"));
+            for (int index = 0; logFiles.size() < 12; index++) {
+                boolean synced = database.isMemtableNearlyFull();
+                byte[] value = new byte[random.nextInt(1 << (15 + logFiles.size() % 7))];
+                database.writeBatch(List.of(new Write(Table.TAIL_ROWS.createKey(index), value)), false);
+                if (logFiles.addAll(listFiles(".log"))) {
+                    assertThat(synced).as("synced before write %d", index).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void damagedLogRecordFailsVerificationAndIsDroppedAtAStart() throws Exception {
+        byte[] laterKey = {0x70, 2};
+        try (Database database = new Database(directory)) {
+            database.writeBatch(List.of(new Write(KEY, KEY)), true);
+            database.writeBatch(List.of(new Write(laterKey, new byte[1000])), true);
+        }
+        Path logFile = listFiles(".log").getLast();
+        byte[] log = Files.readAllBytes(logFile);
+        log[log.length - 500] ^= 1;
+        Files.write(logFile, log);
+
+        assertThatThrownBy(() -> Database.openForVerification(directory)).hasMessageContaining("checksum mismatch");
+        assertThat(logFile).hasBinaryContent(log);
+        try (Database database = new Database(directory)) {
+            assertThat(database.get(KEY)).isEqualTo(KEY);
+            assertThat(database.get(laterKey)).isNull();
+        }
+    }
+
+    @Test
+    void missingCurrentFileDestroysNoData() throws Exception {
+        try (Database database = new Database(directory)) {
+            database.writeBatch(List.of(new Write(KEY, KEY)), true);
+        }
+        new Database(directory).close();
+        Path savedFile = Files.move(directory.resolve("CURRENT"), directory.resolve("saved"));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> new Database(directory)).hasMessageContaining("lacks the file CURRENT");
+        }
+        Files.move(savedFile, directory.resolve("CURRENT"));
+        try (Database database = new Database(directory)) {
+            assertThat(database.get(KEY)).isEqualTo(KEY);
+        }
+    }
+
+    private List<Path> listFiles(String suffix) throws IOException {
+        return DataDirectories.listEntries(directory).stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList();
     }
 
     private static List<String> scanRange(
