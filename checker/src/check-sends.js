@@ -32,21 +32,14 @@ function matchesSend(send, event) {
   return (send.state_key ?? null) === event.stateKey && isSentContent(event, send.content);
 }
 
-/** Whether the event sets or lifts an automatic seal as docs/history.md allows. @param {RoomEvent} event */
+/** Whether the event is an automatic seal as docs/history.md allows. @param {RoomEvent} event */
 function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAfter }) {
   if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
   const [seal] = frontierAfter.events;
-  const { content, replaced } = seal;
   const ignored = findIgnoredEvent(room, seal);
-  if (ignored) {
-    const isRemoval = ignored.type === MEMBER && `user:${ignored.stateKey}` === stateKey;
-    const isCause = ignored.isPowerEvent && (isRemoval || ignored.type === POWER_LEVELS);
-    return content.sealed === true && content.automatic === true && isCause && ignored.sender === sender;
-  }
-  const member = room.stateGraph.getStateEvent(frontierAfter, MEMBER, stateKey.slice("user:".length));
-  const isBanned = member?.content.membership === "ban";
-  if (content.sealed !== true) return !isBanned && replaced?.content.automatic === true;
-  return content.automatic === true && isBanned && member.sender === sender;
+  if (seal.content.sealed !== true || seal.content.automatic !== true || ignored?.sender !== sender) return false;
+  const isRemoval = ignored.type === MEMBER && `user:${ignored.stateKey}` === stateKey;
+  return ignored.isPowerEvent && (isRemoval || ignored.type === POWER_LEVELS);
 }
 
 /** Whether some state of the room could have refused the message. @param {Room} room @param {Send} send */

@@ -58,7 +58,20 @@ function createModerationRecord(removal, sealKey) {
   const history = record.histories[0].events;
   const replaceInHistory = (event, rendering) =>
     (history[history.findIndex((line) => line.event_id === event.eventId)] = rendering);
-  return { record, builder, history, replaceInHistory, erased, kept, timely, concurrent, seal, late, backdated };
+  return {
+    record,
+    builder,
+    history,
+    replaceInHistory,
+    erased,
+    kept,
+    timely,
+    change,
+    concurrent,
+    seal,
+    late,
+    backdated,
+  };
 }
 
 function testModeration(name, expectedChecks, [removal, sealKey], edit) {
@@ -156,14 +169,19 @@ test("a seal spares the descendants of its ignored_event, if that is a state eve
   }
 });
 
-test("unsent_event: a server seals by itself only a user whom it banned", async () => {
-  const { record, builder } = createModerationRecord("ban");
-  record.run.converged = false;
-  for (const [userId, expectedChecks] of [
-    [ATTACKER, []],
-    [MEMBER, ["unsent_event"]],
+test("unsent_event: an automatic seal names its own sender's ban, kick or demotion of the user", async () => {
+  for (const [removal, userId, getIgnoredId, expectedChecks] of [
+    ["ban", ATTACKER, ({ change }) => change.eventId, []],
+    ["demotion", ATTACKER, ({ change }) => change.eventId, []],
+    ["ban", MEMBER, ({ change }) => change.eventId, ["unsent_event"]],
+    ["ban", ATTACKER, ({ seal }) => seal.eventId, ["unsent_event"]],
+    ["ban", ATTACKER, () => undefined, ["unsent_event"]],
   ]) {
-    builder.addState(CREATOR, SEAL, `user:${userId}`, { sealed: true, automatic: true });
+    const fixture = createModerationRecord(removal);
+    const { record, builder } = fixture;
+    record.run.converged = false;
+    const content = { sealed: true, automatic: true, ignored_event: getIgnoredId(fixture) };
+    builder.addState(CREATOR, SEAL, `user:${userId}`, content);
     record.exports["0-0"] = builder.createExport();
     await assertFailedChecks(record, expectedChecks);
   }

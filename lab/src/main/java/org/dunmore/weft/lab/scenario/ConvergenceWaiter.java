@@ -20,6 +20,7 @@ import org.dunmore.weft.lab.load.SyncClients;
 import org.dunmore.weft.lab.load.Tasks;
 import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.matrix.MatrixClient;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs one {@code await_convergence} step. Every host must make the same calls. */
 final class ConvergenceWaiter {
@@ -109,7 +110,9 @@ final class ConvergenceWaiter {
         expectedEvents.forEach((server, events) -> {
             Observer observer = syncClients.getObserver(server);
             for (EventProbe.ExpectedEvent event : events) {
-                while (observer.isContinuous(event.room()) && !observer.hasReceived(event.id())) {
+                while (observer.isContinuous(event.room())
+                        && !observer.hasReceived(event.id())
+                        && !mayBeSetupEvent(server, event)) {
                     if (context.clock().getMicros() > goal.deadlineMicros) {
                         problems.add("server %d has not delivered %s in room %d through /sync"
                                 .formatted(server, event.id(), event.room()));
@@ -120,6 +123,17 @@ final class ConvergenceWaiter {
             }
         });
         return context.hosts().gatherElements(problems, String[].class);
+    }
+
+    /** The last event of an unreachable origin can be a state event from before the observer's first window. */
+    private boolean mayBeSetupEvent(int server, EventProbe.ExpectedEvent event) {
+        return event.confirmedMicros() == 0
+                && context.accounts()
+                        .getReader(server)
+                        .getEvent(event.roomId(), event.id().toString())
+                        .thenApply(json -> JsonMapper.shared().readTree(json).has("state_key"))
+                        .exceptionally(_ -> false)
+                        .join();
     }
 
     private List<ServerResult> probeServers() throws IOException {
