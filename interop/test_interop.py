@@ -35,7 +35,7 @@ class JsSdkClient:
     async def start_process(self, url):
         script = DIRECTORY / "dist" / "js-sdk-client.js"
         self.process = await asyncio.create_subprocess_exec(
-            "node", script, url, "amina", stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            "node", script, url, "sdk", stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
 
     async def stop_process(self):
@@ -62,11 +62,11 @@ class JsSdkClient:
 
 class NioClient:
     def __init__(self, url):
-        self.client = nio.AsyncClient(url, "bashir", config=nio.AsyncClientConfig(max_timeouts=0))
+        self.client = nio.AsyncClient(url, "nio", config=nio.AsyncClientConfig(max_timeouts=0))
         self.timeline = []
 
     async def log_in(self):
-        require_success(await self.client.register("bashir", PASSWORD))
+        require_success(await self.client.register("nio", PASSWORD))
         require_success(await self.client.login(PASSWORD))
 
     async def sync_once(self):

@@ -22,8 +22,8 @@ sed -i 's/^# rate_limit = true/rate_limit = false/' weft.toml
 "$weft" server &
 wait_until "$weft" user list 2>/dev/null
 # As a Windows editor saves it.
-printf '\xef\xbb\xbfa long password\r\n' | "$weft" user add amina --password-stdin
-token=$(log_in $url amina 'a long password')
+printf '\xef\xbb\xbfa long password\r\n' | "$weft" user add sender --password-stdin
+token=$(log_in $url sender 'a long password')
 room=$(call_matrix $url "$token" POST /createRoom '{}' | jq -er .room_id)
 
 # Sends 60 KB, and records the event ID if the server confirms it.

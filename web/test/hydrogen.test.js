@@ -61,20 +61,20 @@ test("Hydrogen logs in, creates and joins rooms, chats across a split, moderates
   context.after(() => hydrogenServer.close());
   const browser = await launchBrowser();
   context.after(() => browser.close());
-  const amal = await cluster.registerUser(0, "amal");
-  const bo = await cluster.registerUser(1, "bo");
-  const { room_id: archiveId } = await bo.callApi("POST", "/createRoom", {
+  const member = await cluster.registerUser(0, "member");
+  const moderator = await cluster.registerUser(1, "moderator");
+  const { room_id: archiveId } = await moderator.callApi("POST", "/createRoom", {
     preset: "public_chat",
     room_alias_name: "archive",
   });
   const archiveAlias = `#archive:${cluster.servers[1].name}`;
-  for (let index = 1; index <= 120; index++) await bo.sendText(archiveId, `report ${index}.`);
+  for (let index = 1; index <= 120; index++) await moderator.sendText(archiveId, `report ${index}.`);
 
   const page = await browser.newPage();
   page.setDefaultTimeout(TIMEOUT_MILLIS);
   page.on("dialog", (dialog) => dialog.accept());
   await page.goto(`http://127.0.0.1:${hydrogenServer.address().port}/?server=${cluster.servers[0].client_url}`);
-  await page.getByPlaceholder("Username").fill("amal");
+  await page.getByPlaceholder("Username").fill("member");
   await page.getByPlaceholder("Password").fill(PASSWORD);
   await page.getByRole("button", { name: "Log In" }).click();
 
@@ -86,25 +86,28 @@ test("Hydrogen logs in, creates and joins rooms, chats across a split, moderates
   // Hydrogen 0.3.1 navigates before it has the new room's ID, so the test opens the room from the list.
   await page.locator('.RoomList a[href*="!"]', { hasText: "Water" }).click();
   await sendText(page, "before the split");
-  const { room_id: roomId } = await bo.callApi("POST", `/join/#water:${cluster.servers[0].name}`, {});
-  await bo.sendText(roomId, "hello");
+  const { room_id: roomId } = await moderator.callApi("POST", `/join/#water:${cluster.servers[0].name}`, {});
+  await moderator.sendText(roomId, "hello");
   await findMessage(page, "hello").waitFor();
 
   cluster.runCommand("cut", "0", "1");
   await sendText(page, "west of the split");
-  await bo.sendText(roomId, "east of the split");
+  await moderator.sendText(roomId, "east of the split");
   await page.locator(".Timeline_message:not(.unsent)", { hasText: "west of the split" }).waitFor();
   assert.equal(await findMessage(page, "east of the split").count(), 0);
   cluster.runCommand("heal");
   await findMessage(page, "east of the split").waitFor();
   await waitUntil("the other server has the message", async () =>
-    (await bo.readBodies(roomId)).includes("west of the split"),
+    (await moderator.readBodies(roomId)).includes("west of the split"),
   );
 
   await findMessage(page, "hello").hover();
   await findMessage(page, "hello").locator(".Timeline_messageOptions").click();
   await page.getByRole("button", { name: "Delete" }).click();
-  await waitUntil("the other server has the redaction", async () => !(await bo.readBodies(roomId)).includes("hello"));
+  await waitUntil(
+    "the other server has the redaction",
+    async () => !(await moderator.readBodies(roomId)).includes("hello"),
+  );
   await saveScreenshot(page, "hydrogen");
 
   await chooseAction(page, "Join Room");
@@ -119,17 +122,17 @@ test("Hydrogen logs in, creates and joins rooms, chats across a split, moderates
   const shownTexts = await page.locator(".Timeline_messageBody").allTextContents();
   assert.deepEqual(
     shownTexts.map((text) => text.match(/report \d+\./)[0]),
-    await bo.readBodies(archiveId),
+    await moderator.readBodies(archiveId),
   );
 
   // Hydrogen 0.3.1 has no control to kick or ban, so it is the target of both.
-  await bo.callApi("POST", `/rooms/${archiveId}/kick`, { user_id: amal.id, reason: "off topic" });
-  await page.getByText(/You were kicked from the room by .*bo.*off topic/).waitFor();
-  await amal.callApi("POST", `/join/${archiveAlias}`, {});
+  await moderator.callApi("POST", `/rooms/${archiveId}/kick`, { user_id: member.id, reason: "off topic" });
+  await page.getByText(/You were kicked from the room by .*moderator.*off topic/).waitFor();
+  await member.callApi("POST", `/join/${archiveAlias}`, {});
   await sendText(page, "back again");
   await waitUntil("the other server has the message", async () =>
-    (await bo.readBodies(archiveId)).includes("back again"),
+    (await moderator.readBodies(archiveId)).includes("back again"),
   );
-  await bo.callApi("POST", `/rooms/${archiveId}/ban`, { user_id: amal.id, reason: "spam" });
-  await page.getByText(/You were banned from the room by .*bo.*spam/).waitFor();
+  await moderator.callApi("POST", `/rooms/${archiveId}/ban`, { user_id: member.id, reason: "spam" });
+  await page.getByText(/You were banned from the room by .*moderator.*spam/).waitFor();
 });

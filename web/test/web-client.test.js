@@ -13,11 +13,11 @@ const MARKUP = '<img src=x onerror="window.isCompromised=true"><script>window.is
 let cluster;
 let browser;
 /** The moderator's phone, on server 0. */
-let amal;
+let creator;
 /** A member's desktop, on server 1. */
-let bo;
+let member;
 /** A member on server 2, without a browser. */
-let cy;
+let spammer;
 let roomId;
 const problems = [];
 
@@ -55,9 +55,9 @@ function findMessage(page, text) {
 before(async () => {
   cluster = new Cluster(3);
   browser = await launchBrowser();
-  amal = await openPage(0, PHONE);
-  bo = await openPage(1, DESKTOP);
-  cy = await cluster.registerUser(2, "cy");
+  creator = await openPage(0, PHONE);
+  member = await openPage(1, DESKTOP);
+  spammer = await cluster.registerUser(2, "spammer");
 });
 
 afterEach(() => assert.deepEqual(problems.splice(0), []));
@@ -68,89 +68,89 @@ after(async () => {
 });
 
 test("users register, log in, and meet in a room through the directory and an invite", async () => {
-  await saveScreenshot(amal, "login");
-  await submitLogin(amal, "amal", PASSWORD, "Create account");
-  await amal.getByText("Create a room").click();
-  await amal.getByLabel("Room name").fill("Water distribution");
-  await amal.getByLabel("Public address").fill("water");
-  await clickButton(amal, "Create");
-  await amal.getByRole("heading", { name: "Water distribution" }).waitFor();
-  roomId = new URL(amal.url()).hash.slice(1);
+  await saveScreenshot(creator, "login");
+  await submitLogin(creator, "creator", PASSWORD, "Create account");
+  await creator.getByText("Create a room").click();
+  await creator.getByLabel("Room name").fill("Water distribution");
+  await creator.getByLabel("Public address").fill("water");
+  await clickButton(creator, "Create");
+  await creator.getByRole("heading", { name: "Water distribution" }).waitFor();
+  roomId = new URL(creator.url()).hash.slice(1);
 
-  const boApi = await cluster.registerUser(1, "bo");
-  await submitLogin(bo, "bo", "wrong", "Log in");
-  await bo.getByText("the user or the password is wrong").waitFor();
-  await submitLogin(bo, "bo", PASSWORD, "Log in");
-  await bo.getByText("Join a room").click();
-  await bo.getByLabel("Public rooms of").fill(cluster.servers[0].name);
-  await clickButton(bo, "List");
-  await bo.locator("#directory").getByText("Water distribution").waitFor();
+  const memberApi = await cluster.registerUser(1, "member");
+  await submitLogin(member, "member", "wrong", "Log in");
+  await member.getByText("the user or the password is wrong").waitFor();
+  await submitLogin(member, "member", PASSWORD, "Log in");
+  await member.getByText("Join a room").click();
+  await member.getByLabel("Public rooms of").fill(cluster.servers[0].name);
+  await clickButton(member, "List");
+  await member.locator("#directory").getByText("Water distribution").waitFor();
 
-  await clickButton(amal, "People");
-  await amal.getByLabel("Invite").fill(boApi.id);
-  await clickButton(amal, "Invite");
-  await bo.getByText("Invite from").waitFor();
-  await saveScreenshot(bo, "invite");
-  await clickButton(bo, "Accept");
-  await cy.callApi("POST", `/join/#water:${cluster.servers[0].name}`, {});
+  await clickButton(creator, "People");
+  await creator.getByLabel("Invite").fill(memberApi.id);
+  await clickButton(creator, "Invite");
+  await member.getByText("Invite from").waitFor();
+  await saveScreenshot(member, "invite");
+  await clickButton(member, "Accept");
+  await spammer.callApi("POST", `/join/#water:${cluster.servers[0].name}`, {});
 
-  await clickButton(amal, "Chat");
-  await sendText(amal, "The tanker arrives at noon.");
-  await findMessage(bo, "The tanker arrives at noon.").waitFor();
-  await findMessage(amal, "tanker").getByText("Saved; held by all 3 servers").waitFor();
+  await clickButton(creator, "Chat");
+  await sendText(creator, "The tanker arrives at noon.");
+  await findMessage(member, "The tanker arrives at noon.").waitFor();
+  await findMessage(creator, "tanker").getByText("Saved; held by all 3 servers").waitFor();
 });
 
 test("right-to-left text is aligned to the right", async () => {
-  await bo.getByText("Account", { exact: true }).click();
-  await bo.getByLabel("Display name").fill("بو");
-  await clickButton(bo, "Save");
-  await sendText(bo, "نحتاج إلى 200 لتر من الماء في المخيم الشمالي اليوم، شكرا!");
-  const message = findMessage(amal, "نحتاج");
+  await member.getByText("Account", { exact: true }).click();
+  await member.getByLabel("Display name").fill("بو");
+  await clickButton(member, "Save");
+  await sendText(member, "نحتاج إلى 200 لتر من الماء في المخيم الشمالي اليوم، شكرا!");
+  const message = findMessage(creator, "نحتاج");
   await message.locator(".sender", { hasText: "بو" }).waitFor();
   assert.equal(await message.locator(".text").evaluate((element) => getComputedStyle(element).direction), "rtl");
 });
 
 test("a split shows who is unreachable and who holds a message, and a heal shows what arrived late", async () => {
   cluster.runCommand("cut", "0-1", "2");
-  await cy.sendText(roomId, "The bridge is down.");
+  await spammer.sendText(roomId, "The bridge is down.");
   const lateAfter = sleep(LATE_DELAY_MILLIS);
-  await sendText(amal, "Is the east road open?");
-  await findMessage(amal, "east road").getByText("Saved; held by 2 of 3 servers").waitFor();
-  await amal.getByText("1 of 3 servers unreachable since").waitFor();
-  await saveScreenshot(amal, "split");
-  await clickButton(amal, "Network");
-  await amal.locator("#unreachable-list li", { hasText: cluster.servers[2].name }).getByText("since").waitFor();
-  await saveScreenshot(amal, "network");
-  await clickButton(amal, "Chat");
+  await sendText(creator, "Is the east road open?");
+  await findMessage(creator, "east road").getByText("Saved; held by 2 of 3 servers").waitFor();
+  await creator.getByText("1 of 3 servers unreachable since").waitFor();
+  await saveScreenshot(creator, "split");
+  await clickButton(creator, "Network");
+  await creator.locator("#unreachable-list li", { hasText: cluster.servers[2].name }).getByText("since").waitFor();
+  await saveScreenshot(creator, "network");
+  await clickButton(creator, "Chat");
 
   await lateAfter;
   cluster.runCommand("heal");
-  await findMessage(amal, "bridge")
+  await findMessage(creator, "bridge")
     .getByText(/Arrived .* late/)
     .waitFor();
-  await findMessage(amal, "east road").getByText("Saved; held by all 3 servers").waitFor();
-  await amal.locator("#unreachable-summary").waitFor({ state: "hidden" });
-  await saveScreenshot(amal, "healed");
-  await saveScreenshot(bo, "desktop");
-  await clickButton(amal, "Late");
-  await amal.locator("#late-list").getByText("The bridge is down.").waitFor();
-  assert.equal(await amal.locator("#late-list li").count(), 1);
-  await clickButton(amal, "Chat");
+  await findMessage(creator, "east road").getByText("Saved; held by all 3 servers").waitFor();
+  await creator.locator("#unreachable-summary").waitFor({ state: "hidden" });
+  await saveScreenshot(creator, "healed");
+  await saveScreenshot(member, "desktop");
+  await clickButton(creator, "Late");
+  await creator.locator("#late-list").getByText("The bridge is down.").waitFor();
+  assert.equal(await creator.locator("#late-list li").count(), 1);
+  await clickButton(creator, "Chat");
 });
 
 test("messages written while the server is down survive a closed page and are sent once, in order", async () => {
   cluster.runCommand("kill", "1");
-  await sendText(bo, "offline one");
-  await sendText(bo, "offline two");
-  await findMessage(bo, "offline one").getByText("Not confirmed yet").waitFor();
-  await bo.locator("#offline").waitFor();
-  await saveScreenshot(bo, "offline");
-  const pageUrl = bo.url();
-  await bo.goto("about:blank");
+  await sendText(member, "offline one");
+  await sendText(member, "offline two");
+  await findMessage(member, "offline one").getByText("Not confirmed yet").waitFor();
+  await member.locator("#offline").waitFor();
+  await saveScreenshot(member, "offline");
+  const pageUrl = member.url();
+  await member.goto("about:blank");
   cluster.runCommand("start", "1");
-  await bo.goto(pageUrl);
-  await findMessage(bo, "offline two").getByText("Saved; held by all 3 servers").waitFor();
-  const bodies = await cy.readBodies(roomId);
+  await member.goto(pageUrl);
+  await findMessage(member, "offline two").getByText("Saved; held by all 3 servers").waitFor();
+  const bodies = await spammer.readBodies(roomId);
   assert.deepEqual(
     bodies.filter((body) => body.startsWith("offline")),
     ["offline one", "offline two"],
@@ -158,80 +158,80 @@ test("messages written while the server is down survive a closed page and are se
 });
 
 test("a long catch-up keeps the page small, counts unread messages and can be paged back", async () => {
-  await amal.getByLabel("Message").fill("unfinished");
-  await clickButton(amal, "All rooms");
+  await creator.getByLabel("Message").fill("unfinished");
+  await clickButton(creator, "All rooms");
   cluster.runCommand("cut", "0-1", "2");
-  for (let index = 1; index <= 400; index++) await cy.sendText(roomId, `report ${index}.`);
+  for (let index = 1; index <= 400; index++) await spammer.sendText(roomId, `report ${index}.`);
   cluster.runCommand("heal");
-  await findMessage(bo, "report 400.").waitFor();
-  assert.ok((await bo.locator("#timeline li").count()) <= 300);
+  await findMessage(member, "report 400.").waitFor();
+  assert.ok((await member.locator("#timeline li").count()) <= 300);
 
-  await amal.locator("#room-list .count").waitFor();
-  await amal.getByRole("button", { name: "Water distribution" }).click();
-  await findMessage(amal, "report 400.").waitFor();
-  assert.equal(await amal.getByLabel("Message").inputValue(), "unfinished");
-  await clickButton(amal, "Show older messages");
-  await findMessage(amal, "report 320.").waitFor();
-  assert.ok((await findMessage(amal, "report 351.").boundingBox()).y < PHONE.viewport.height, "the page jumped");
-  await amal.locator("#room-list .count").waitFor({ state: "detached" });
+  await creator.locator("#room-list .count").waitFor();
+  await creator.getByRole("button", { name: "Water distribution" }).click();
+  await findMessage(creator, "report 400.").waitFor();
+  assert.equal(await creator.getByLabel("Message").inputValue(), "unfinished");
+  await clickButton(creator, "Show older messages");
+  await findMessage(creator, "report 320.").waitFor();
+  assert.ok((await findMessage(creator, "report 351.").boundingBox()).y < PHONE.viewport.height, "the page jumped");
+  await creator.locator("#room-list .count").waitFor({ state: "detached" });
 });
 
 test("the progress bar follows the server's status", async () => {
   // A catch-up on loopback ends between two polls, so this test supplies the counts.
   let counts = { event_count: 1000, pending_event_count: 0 };
-  await amal.route("**/status", (route) =>
+  await creator.route("**/status", (route) =>
     route.fulfill({ json: { server_ts: 0, server_count: 3, unreachable: [], ...counts } }),
   );
-  await amal.waitForResponse("**/status");
-  await amal.waitForResponse("**/status");
+  await creator.waitForResponse("**/status");
+  await creator.waitForResponse("**/status");
   counts = { event_count: 3000, pending_event_count: 6000 };
-  await amal.getByText("Catching up: 2,000 of 8,000 events").waitFor();
-  await saveScreenshot(amal, "catch-up");
-  await amal.unrouteAll();
-  await amal.locator("#catch-up").waitFor({ state: "hidden" });
+  await creator.getByText("Catching up: 2,000 of 8,000 events").waitFor();
+  await saveScreenshot(creator, "catch-up");
+  await creator.unrouteAll();
+  await creator.locator("#catch-up").waitFor({ state: "hidden" });
 });
 
 test("hostile text stays text and stays inside its message", async () => {
-  await cy.callApi("PUT", `/profile/${cy.id}/displayname`, { displayname: `\u2069\u202e${MARKUP}` });
-  for (const body of [{ toString: 1 }, 5, null, ["x"]]) await cy.sendContent(roomId, { msgtype: "m.text", body });
-  await cy.sendText(roomId, "W".repeat(20_000));
-  await cy.sendText(roomId, `Z${"\u0301\u0323".repeat(400)} \u202egnp.exe`);
-  await cy.sendContent(roomId, {
+  await spammer.callApi("PUT", `/profile/${spammer.id}/displayname`, { displayname: `\u2069\u202e${MARKUP}` });
+  for (const body of [{ toString: 1 }, 5, null, ["x"]]) await spammer.sendContent(roomId, { msgtype: "m.text", body });
+  await spammer.sendText(roomId, "W".repeat(20_000));
+  await spammer.sendText(roomId, `Z${"\u0301\u0323".repeat(400)} \u202egnp.exe`);
+  await spammer.sendContent(roomId, {
     msgtype: "m.text",
     body: MARKUP,
     format: "org.matrix.custom.html",
     formatted_body: MARKUP,
   });
 
-  await amal.locator("#timeline .text").getByText(MARKUP, { exact: true }).scrollIntoViewIfNeeded();
-  await saveScreenshot(amal, "hostile");
-  assert.equal(await amal.locator("body img, body script").count(), 0);
-  assert.equal(await amal.evaluate(() => window.isCompromised), undefined);
+  await creator.locator("#timeline .text").getByText(MARKUP, { exact: true }).scrollIntoViewIfNeeded();
+  await saveScreenshot(creator, "hostile");
+  assert.equal(await creator.locator("body img, body script").count(), 0);
+  assert.equal(await creator.evaluate(() => window.isCompromised), undefined);
   for (const selector of ["html", "#timeline-scroller"]) {
     assert.ok(
-      await amal.locator(selector).evaluate((element) => element.scrollWidth <= 360),
+      await creator.locator(selector).evaluate((element) => element.scrollWidth <= 360),
       `${selector} is wider than the phone`,
     );
   }
-  const insertMarkup = amal.evaluate((markup) => document.body.insertAdjacentHTML("beforeend", markup), MARKUP);
+  const insertMarkup = creator.evaluate((markup) => document.body.insertAdjacentHTML("beforeend", markup), MARKUP);
   await assert.rejects(insertMarkup, /TrustedHTML/);
   problems.length = 0;
 });
 
 test("a moderator removes a message, and bans and seals a user across a split", async () => {
-  await clickButton(amal.locator("#timeline .message").last(), "Remove");
-  await findMessage(bo, "Message removed").waitFor();
-  assert.equal(await findMessage(bo, "report 400.").getByRole("button").count(), 0);
+  await clickButton(creator.locator("#timeline .message").last(), "Remove");
+  await findMessage(member, "Message removed").waitFor();
+  assert.equal(await findMessage(member, "report 400.").getByRole("button").count(), 0);
 
   cluster.runCommand("cut", "0-1", "2");
-  const { event_id: spamId } = await cy.sendText(roomId, "spam behind the split");
-  await clickButton(amal, "People");
-  const row = amal.locator("#people-list li", { hasText: cy.id });
+  const { event_id: spamId } = await spammer.sendText(roomId, "spam behind the split");
+  await clickButton(creator, "People");
+  const row = creator.locator("#people-list li", { hasText: spammer.id });
   await clickButton(row, "Ban");
   await clickButton(row, "Seal");
   await row.getByText("banned, sealed").waitFor();
-  await saveScreenshot(amal, "people");
-  await bo.locator(".notice", { hasText: "sealed" }).waitFor();
+  await saveScreenshot(creator, "people");
+  await member.locator(".notice", { hasText: "sealed" }).waitFor();
 
   cluster.runCommand("heal");
   const { admin_url: adminUrl, admin_token: adminToken } = cluster.servers[1];
@@ -241,19 +241,19 @@ test("a moderator removes a message, and bans and seals a user across a split", 
     });
     return (await response.text()).includes(spamId);
   });
-  await bo.reload();
-  await bo.locator(".notice", { hasText: "sealed" }).waitFor();
-  assert.equal(await findMessage(bo, "spam behind the split").count(), 0);
+  await member.reload();
+  await member.locator(".notice", { hasText: "sealed" }).waitFor();
+  assert.equal(await findMessage(member, "spam behind the split").count(), 0);
 
   await clickButton(row, "Unseal");
-  await bo.locator(".notice", { hasText: "unsealed" }).waitFor();
-  await bo.reload();
-  await findMessage(bo, "spam behind the split").getByText("without knowledge of the sender's ban").waitFor();
+  await member.locator(".notice", { hasText: "unsealed" }).waitFor();
+  await member.reload();
+  await findMessage(member, "spam behind the split").getByText("without knowledge of the sender's ban").waitFor();
 });
 
 test("logout returns to the login form", async () => {
-  await bo.getByText("Account", { exact: true }).click();
-  await clickButton(bo, "Log out");
-  await bo.getByLabel("Password").waitFor();
-  assert.ok(!(await bo.evaluate(() => JSON.stringify(localStorage))).includes("access_token"));
+  await member.getByText("Account", { exact: true }).click();
+  await clickButton(member, "Log out");
+  await member.getByLabel("Password").waitFor();
+  assert.ok(!(await member.evaluate(() => JSON.stringify(localStorage))).includes("access_token"));
 });

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +30,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Traffic;
+import org.dunmore.weft.lab.load.WeightedSampler;
 
 /** Writes one side of a split: many origins that chat at once, each of which sees the others' events a little late. */
 final class GapGenerator {
@@ -88,16 +88,12 @@ final class GapGenerator {
     /** Returns a room with the joins and {@code messageCount} messages, each of which carries its own signature. */
     Room generateRoom(int messageCount) {
         int userCount = origins.size() * USERS_PER_ORIGIN;
-        double[] cumulativeWeights = IntStream.rangeClosed(1, userCount)
-                .mapToDouble(rank -> Math.pow(rank, -SENDER_ZIPF))
-                .toArray();
-        Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+        WeightedSampler senders = WeightedSampler.createZipf(userCount, SENDER_ZIPF);
         for (int user = 0; user < userCount; user++) {
             addEvent(user, createJoin(getUserId(user)));
         }
         for (int index = 0; index < messageCount; index++) {
-            int user = Math.abs(
-                    Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[userCount - 1])) + 1);
+            int user = senders.drawIndex(random);
             String content = "{\"msgtype\":\"m.text\",\"body\":"
                     + Json.MAPPER.writeValueAsString(text.generateBody(random)) + "}";
             addEvent(user, new EventBody(getUserId(user), EventTypes.MESSAGE, null, content.getBytes(UTF_8)));

@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Chats in one room, splits the federation in two, chats on both sides, heals it and compares the histories. */
 final class Demo {
-    static final List<String> USERNAMES = List.of("amina", "bashir", "chen", "dawit", "elena", "farah");
+    static final List<String> USERNAMES = List.of("logistics", "clinic", "water", "shelter", "transport", "radio");
 
     private static final List<Set<Integer>> SIDES = List.of(Set.of(0, 1, 2), Set.of(3, 4, 5));
     private static final int SPLIT_MESSAGES_PER_USER = 700;

@@ -13,7 +13,7 @@ public final class WeightedSampler {
         Arrays.setAll(cumulativeWeights, i -> (i == 0 ? 0 : cumulativeWeights[i - 1]) + getWeight.applyAsDouble(i));
     }
 
-    static WeightedSampler createZipf(int count, double exponent) {
+    public static WeightedSampler createZipf(int count, double exponent) {
         return new WeightedSampler(count, rank -> Math.pow(rank + 1, -exponent));
     }
 

@@ -75,27 +75,27 @@ public final class ProxyNetwork implements Network {
     private void acceptConnections(ServerSocket listener, int destination) {
         try (listener) {
             while (true) {
-                Socket dialler = listener.accept();
-                threads.execute(() -> relayConnection(dialler, destination));
+                Socket dialer = listener.accept();
+                threads.execute(() -> relayConnection(dialer, destination));
             }
         } catch (IOException _) {
             // destroy() closed the listener.
         }
     }
 
-    private void relayConnection(Socket dialler, int destination) {
+    private void relayConnection(Socket dialer, int destination) {
         // A server binds its outbound sockets to its listen address.
-        InetAddress sourceAddress = dialler.getInetAddress();
+        InetAddress sourceAddress = dialer.getInetAddress();
         int source = Byte.toUnsignedInt(sourceAddress.getAddress()[3]) - 1;
-        try (dialler) {
-            awaitPassage(source, destination, 0);
+        try (dialer) {
+            awaitForwarding(source, destination, 0);
             try (Socket acceptor =
                     new Socket(InetAddress.ofLiteral(getHost(destination)), FEDERATION_PORT, sourceAddress, 0)) {
-                threads.execute(() -> copyStream(acceptor, dialler, destination, source));
-                copyStream(dialler, acceptor, source, destination);
+                threads.execute(() -> copyStream(acceptor, dialer, destination, source));
+                copyStream(dialer, acceptor, source, destination);
             }
         } catch (IOException | InterruptedException _) {
-            // The destination is down, which the dialler sees as a closed connection.
+            // The destination is down, which the dialer sees as a closed connection.
         }
     }
 
@@ -105,16 +105,16 @@ public final class ProxyNetwork implements Network {
             InputStream input = from.getInputStream();
             byte[] buffer = new byte[BUFFER_BYTES];
             for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
-                awaitPassage(source, destination, byteCount);
+                awaitForwarding(source, destination, byteCount);
                 to.getOutputStream().write(buffer, 0, byteCount);
             }
-            awaitPassage(source, destination, 0);
+            awaitForwarding(source, destination, 0);
         } catch (IOException | InterruptedException _) {
             // Closing `to` passes the failure on, and ends the opposite stream.
         }
     }
 
-    private synchronized void awaitPassage(int source, int destination, int byteCount) throws InterruptedException {
+    private synchronized void awaitForwarding(int source, int destination, int byteCount) throws InterruptedException {
         Predicate<Flow> matches = flow -> flow.contains(source, destination);
         while (dropped.stream().anyMatch(matches)) {
             wait();

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "scenario",
         description = "Runs scenario files.",
-        subcommands = {RunCommand.class, BenchmarkCommand.class})
+        subcommands = {RunCommand.class, SimulateScenarioCommand.class})
 public final class ScenarioCommand {}

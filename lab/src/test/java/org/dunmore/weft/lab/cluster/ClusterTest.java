@@ -40,7 +40,7 @@ class ClusterTest {
             HttpEndpoint endpoint =
                     new HttpEndpoint(eventLoops, cluster.getServers().getFirst().clientUrl(), 1);
             MatrixClient client =
-                    MatrixClient.registerUser(endpoint, "amina", null).join();
+                    MatrixClient.registerUser(endpoint, "sender", null).join();
             String roomId = client.createRoom("room").join();
             String earlyId = client.sendMessage(roomId, "1", MatrixClient.createTextContent("early"))
                     .join();

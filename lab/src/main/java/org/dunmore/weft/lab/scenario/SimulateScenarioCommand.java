@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
         name = "simulate",
         description = "Runs a scenario in simulated time, and prints its figures as JSON. Exits with 1 on a timeout.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the required parameters.
-final class BenchmarkCommand implements Callable<Integer> {
+final class SimulateScenarioCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The scenario file.")
     private Path scenarioFile;
 
