@@ -14,6 +14,8 @@ public final class EventId implements Comparable<EventId> {
     /** Stands for an absent ID in an encoding. */
     public static final EventId ZERO = new EventId(new byte[BYTES]);
 
+    private static final int TEXT_LENGTH = 44;
+
     // An event cites dozens of IDs, and an array copy writes one several times faster than four byte-swapped words.
     private final byte[] bytes;
     private final long word0;
@@ -44,13 +46,23 @@ public final class EventId implements Comparable<EventId> {
     }
 
     static EventId parse(char sigil, String text) {
-        if (text.matches(".[A-Za-z0-9_-]{43}")) {
+        if (hasIdSyntax(text)) {
             EventId id = new EventId(Base64.getUrlDecoder().decode(text.substring(1)));
             if (id.format(sigil).equals(text)) {
                 return id;
             }
         }
         throw new MalformedDataException("expected '" + sigil + "' followed by 32 bytes in unpadded base64url");
+    }
+
+    /** Returns whether {@code text} is any character and 43 of base64url. Each send parses an ID, and a regex is slow. */
+    private static boolean hasIdSyntax(String text) {
+        boolean matches = text.length() == TEXT_LENGTH;
+        for (int index = 1; matches && index < TEXT_LENGTH; index++) {
+            char unit = text.charAt(index);
+            matches = unit < 0x80 && (Character.isLetterOrDigit(unit) || unit == '-' || unit == '_');
+        }
+        return matches;
     }
 
     /** Sorts at most a few dozen IDs, faster than a general sort does. */

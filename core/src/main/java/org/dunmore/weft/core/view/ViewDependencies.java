@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.dunmore.weft.core.graph.Room;
 
 /** What a set of results of a {@link RoomView} depends on, so that a cache can keep them across unrelated changes. */
@@ -21,5 +22,10 @@ public final class ViewDependencies {
         this.ruleVersion = ruleVersion;
         roomLength = room.getLength();
         frontier = room.getCurrentFrontier();
+    }
+
+    /** Returns the senders of the events that were shown with these dependencies. */
+    public Set<String> getSenders() {
+        return banPositionsBySender.keySet();
     }
 }

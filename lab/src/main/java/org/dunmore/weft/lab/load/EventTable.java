@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.load;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -15,11 +17,10 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Interns the events that clients receive, so that 150 copies of an event are stored once and parsed into a tree once.
+ * Interns the events that clients receive, so that 150 copies of an event are stored and parsed once.
  * An event is identified by two different CRCs of its bytes outside {@code unsigned}; both are CPU intrinsics.
  * Thread-safe.
  */
@@ -43,12 +44,34 @@ public final class EventTable {
     public record Entry(int index, int firstIndex, EventId id, int origin, long scheduledMicros) {}
 
     /** {@code unsignedOffset} counts from the event's start to the content of {@code unsigned}, or is 0. */
-    private record Span(long fingerprint, int start, int unsignedOffset, int end) {}
+    private record Span(
+            long fingerprint,
+            int start,
+            int unsignedOffset,
+            int end,
+            @Nullable String eventId,
+            @Nullable String sender,
+            String type,
+            long scheduledMicros) {}
 
     /** Lets a copy of an event be recognized without a parser or a lock. The fingerprint verifies it. */
-    private record Hint(long fingerprint, int unsignedOffset, Entry entry) {}
+    private static final class Hint {
+        final long fingerprint;
+        final int unsignedOffset;
+        final Entry entry;
 
-    /** By a hash of an event's first bytes. Threads race on it, which is safe because a hint is immutable. */
+        /** The event that last followed this one. Servers log a gap in nearly one order, so it is tried first. */
+        @Nullable
+        Hint successor;
+
+        Hint(long fingerprint, int unsignedOffset, Entry entry) {
+            this.fingerprint = fingerprint;
+            this.unsignedOffset = unsignedOffset;
+            this.entry = entry;
+        }
+    }
+
+    /** By a hash of an event's first bytes. Threads race on it, which is safe because what identifies an event is final. */
     private final @Nullable Hint[] hints = new Hint[HINT_COUNT];
 
     private final RecordFile file;
@@ -73,8 +96,17 @@ public final class EventTable {
         Fingerprinter fingerprinter = new Fingerprinter();
         List<Entry> result = new ArrayList<>();
         if (body.peekByte() != ']') {
+            Hint previous = null;
             do {
-                result.add(readEvent(body, fingerprinter));
+                Hint predicted = previous == null ? null : previous.successor;
+                Hint hint = predicted != null && skipKnownEvent(body, predicted, fingerprinter)
+                        ? predicted
+                        : readEvent(body, fingerprinter);
+                if (previous != null && !hint.equals(predicted)) {
+                    previous.successor = hint;
+                }
+                result.add(hint.entry);
+                previous = hint;
             } while (body.skipComma());
         }
         if (body.peekByte() != ']') {
@@ -94,7 +126,7 @@ public final class EventTable {
         return entry == null ? -1 : entry.index;
     }
 
-    private Entry readEvent(ResponseBody body, Fingerprinter fingerprinter) {
+    private Hint readEvent(ResponseBody body, Fingerprinter fingerprinter) {
         if (body.peekByte() != '{') {
             throw new IllegalArgumentException("expected an event object at offset " + body.offset);
         }
@@ -103,20 +135,30 @@ public final class EventTable {
         fingerprinter.addBytes(json, start, Math.min(start + HASHED_BYTES, json.length));
         int hintIndex = (int) fingerprinter.takeFingerprint() & (HINT_COUNT - 1);
         Hint hint = hints[hintIndex];
-        int end = hint == null ? -1 : UsualUnsigned.findEventEnd(json, start + hint.unsignedOffset);
-        if (hint != null && end >= 0) {
-            fingerprinter.addBytes(json, start, start + hint.unsignedOffset);
-            fingerprinter.addBytes(json, end - 1, end);
-            if (fingerprinter.takeFingerprint() == hint.fingerprint) {
-                body.offset = end;
-                return hint.entry;
-            }
+        if (hint == null || !skipKnownEvent(body, hint, fingerprinter)) {
+            Span span = parseSpan(json, start, fingerprinter);
+            hint = new Hint(span.fingerprint, span.unsignedOffset, internEvent(span, json));
+            hints[hintIndex] = hint;
+            body.offset = span.end;
         }
-        Span span = parseSpan(json, start, fingerprinter);
-        Entry entry = internEvent(span, json);
-        hints[hintIndex] = new Hint(span.fingerprint, span.unsignedOffset, entry);
-        body.offset = span.end;
-        return entry;
+        return hint;
+    }
+
+    /** Consumes the next event of {@code body} if it is that of {@code hint}. */
+    private static boolean skipKnownEvent(ResponseBody body, Hint hint, Fingerprinter fingerprinter) {
+        if (body.peekByte() != '{') {
+            return false;
+        }
+        int unsignedStart = body.offset + hint.unsignedOffset;
+        int end = UsualUnsigned.findEventEnd(body.json, unsignedStart);
+        if (end < 0) {
+            return false;
+        }
+        fingerprinter.addBytes(body.json, body.offset, unsignedStart);
+        fingerprinter.addBytes(body.json, end - 1, end);
+        boolean matches = fingerprinter.takeFingerprint() == hint.fingerprint;
+        body.offset = matches ? end : body.offset;
+        return matches;
     }
 
     private static Span parseSpan(byte[] json, int start, Fingerprinter fingerprinter) {
@@ -124,8 +166,20 @@ public final class EventTable {
             parser.nextToken();
             int unhashedStart = start;
             int unsignedOffset = 0;
+            String eventId = null;
+            String sender = null;
+            String type = "";
+            long scheduledMicros = 0;
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                if (parser.nextToken() == JsonToken.START_OBJECT && name.equals("unsigned")) {
+                boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+                switch (name) {
+                    case "event_id" -> eventId = parser.getValueAsString();
+                    case "sender" -> sender = parser.getValueAsString();
+                    case "type" -> type = parser.getValueAsString("");
+                    case "content" -> scheduledMicros = isObject ? readScheduledMicros(parser) : 0;
+                    default -> {}
+                }
+                if (isObject && name.equals("unsigned")) {
                     unsignedOffset = getOffsetAfterBrace(parser);
                     fingerprinter.addBytes(json, unhashedStart, start + unsignedOffset);
                     parser.skipChildren();
@@ -136,8 +190,27 @@ public final class EventTable {
             }
             int end = start + getOffsetAfterBrace(parser);
             fingerprinter.addBytes(json, unhashedStart, end);
-            return new Span(fingerprinter.takeFingerprint(), start, unsignedOffset, end);
+            return new Span(
+                    fingerprinter.takeFingerprint(),
+                    start,
+                    unsignedOffset,
+                    end,
+                    eventId,
+                    sender,
+                    type,
+                    scheduledMicros);
         }
+    }
+
+    /** Consumes the content object at whose start {@code parser} stands. */
+    private static long readScheduledMicros(JsonParser parser) {
+        long scheduledMicros = 0;
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            scheduledMicros = name.equals(SCHEDULED_FIELD) ? parser.getValueAsLong(0) : scheduledMicros;
+            parser.skipChildren();
+        }
+        return scheduledMicros;
     }
 
     private static int getOffsetAfterBrace(JsonParser parser) {
@@ -157,18 +230,17 @@ public final class EventTable {
                 line[offset] = ' ';
             }
         }
-        JsonNode event = JsonMapper.shared().readTree(line);
-        EventId id = EventId.parse(event.required("event_id").asString());
-        String sender = event.required("sender").asString();
+        EventId id = EventId.parse(requireNonNull(span.eventId, "the event has no string event_id"));
+        String sender = requireNonNull(span.sender, "the event has no string sender");
         int firstIndex = findFirstIndex(id);
         Entry entry = new Entry(
                 entries.size(),
                 firstIndex < 0 ? entries.size() : firstIndex,
                 id,
-                mayBeHidden.test(sender, event.path("type").asString(""))
+                mayBeHidden.test(sender, span.type)
                         ? -1
                         : serverIndexes.getOrDefault(Identifiers.getServerName(sender), -1),
-                event.path("content").path(SCHEDULED_FIELD).asLong(0));
+                span.scheduledMicros);
         file.writeLine(line);
         entries.add(entry);
         entriesByFingerprint.put(span.fingerprint, entry);

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.load;
 
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -13,11 +15,17 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A gzip-compressed JSON Lines file of the run record. Thread-safe. */
+/**
+ * A gzip-compressed JSON Lines file of the run record. Until it is closed the lines go to a zstd file, because deflating
+ * them during a heal would delay the clients that are being timed. Thread-safe.
+ */
 public final class RecordFile implements AutoCloseable {
     public static final String SUFFIX = ".jsonl.gz";
-    private static final int BUFFER_BYTES = 16 << 10;
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int SPOOL_LEVEL = 1;
 
+    private final Path file;
+    private final Path spoolFile;
     private final OutputStream output;
 
     private static final class FastGzipStream extends GZIPOutputStream {
@@ -28,9 +36,10 @@ public final class RecordFile implements AutoCloseable {
     }
 
     public RecordFile(Path directory, String name) throws IOException {
-        OutputStream file =
-                Files.newOutputStream(Files.createDirectories(directory).resolve(name + SUFFIX));
-        output = new BufferedOutputStream(new FastGzipStream(file), BUFFER_BYTES);
+        file = Files.createDirectories(directory).resolve(name + SUFFIX);
+        spoolFile = directory.resolve(name + ".spool.zst");
+        output = new BufferedOutputStream(
+                new ZstdOutputStream(Files.newOutputStream(spoolFile), SPOOL_LEVEL), BUFFER_BYTES);
     }
 
     public void writeRecord(Object value) {
@@ -60,5 +69,10 @@ public final class RecordFile implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         output.close();
+        try (InputStream lines = new ZstdInputStream(Files.newInputStream(spoolFile));
+                OutputStream gzip = new FastGzipStream(Files.newOutputStream(file))) {
+            lines.transferTo(gzip);
+        }
+        Files.delete(spoolFile);
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -21,7 +20,6 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpContentDecompressor;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -64,7 +62,6 @@ public final class HttpEndpoint {
                 channel.pipeline()
                         .addLast(
                                 new HttpClientCodec(4096, 16_384, 1 << 20),
-                                new HttpContentDecompressor(0),
                                 new HttpObjectAggregator(MAX_RESPONSE_BYTES),
                                 new ResponseHandler());
             }
@@ -89,7 +86,7 @@ public final class HttpEndpoint {
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(body));
         request.headers()
                 .set(HttpHeaderNames.HOST, baseUrl.getAuthority())
-                .set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP)
+                .set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.ZSTD)
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         if (token != null) {
@@ -136,13 +133,14 @@ public final class HttpEndpoint {
         }
 
         void completeRequest(FullHttpResponse response) {
+            byte[] body = BodyDecoder.decodeBody(response, MAX_RESPONSE_BYTES);
             releaseConnection(HttpUtil.isKeepAlive(response));
             int status = response.status().code();
             if (status == 200) {
-                result.complete(ByteBufUtil.getBytes(response.content()));
+                result.complete(body);
             } else {
-                result.completeExceptionally(new HttpStatusException(
-                        describeRequest(), status, response.content().toString(UTF_8)));
+                result.completeExceptionally(
+                        new HttpStatusException(describeRequest(), status, new String(body, UTF_8)));
             }
         }
 

@@ -20,12 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final Pattern INTEGER = Pattern.compile("[0-9]{1,18}");
-    private static final Pattern GZIP_CODING = Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
     private final String method;
     private final String uri;
     private final @Nullable String authorization;
-    private final boolean acceptsGzip;
+    private final ContentCoding coding;
     private final byte[] body;
     private final InetAddress remoteAddress;
     private @Nullable HttpHeaders headers;
@@ -38,9 +37,7 @@ public final class Request {
         uri = head.uri();
         headers = head.headers();
         authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
-        acceptsGzip = GZIP_CODING
-                .matcher(head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""))
-                .find();
+        coding = ContentCoding.selectCoding(head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""));
         this.body = body;
         this.remoteAddress = remoteAddress;
     }
@@ -122,8 +119,9 @@ public final class Request {
         return token;
     }
 
-    public boolean acceptsGzip() {
-        return acceptsGzip;
+    /** Returns the coding for a large response to this request. */
+    public ContentCoding getResponseCoding() {
+        return coding;
     }
 
     public byte[] getBody() {

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * An immutable HTTP response. The server compresses a large body if the client accepts gzip.
+ * An immutable HTTP response. The server compresses a large body if the client accepts that.
  *
- * @param compressed whether {@code body} is already in gzip format
+ * @param coding the coding that {@code body} or {@code chunks} already has
  * @param chunks the source of a streamed body, or null
  */
 public record Response(
@@ -18,14 +18,14 @@ public record Response(
         String contentType,
         Map<String, String> headers,
         byte[] body,
-        boolean compressed,
+        ContentCoding coding,
         @Nullable ChunkSource chunks) {
     private static final String JSON_TYPE = "application/json";
 
     public static final Response EMPTY_OBJECT = json("{}".getBytes(UTF_8));
 
     public static Response of(String contentType, byte[] body) {
-        return new Response(200, contentType, Map.of(), body, false, null);
+        return new Response(200, contentType, Map.of(), body, ContentCoding.IDENTITY, null);
     }
 
     public static Response json(byte[] body) {
@@ -37,23 +37,23 @@ public record Response(
         return json(JsonMapper.shared().writeValueAsBytes(value));
     }
 
-    /** Returns a response whose body is already in gzip format. Check {@link Request#acceptsGzip} first. */
-    public static Response gzippedJson(byte[] body) {
-        return new Response(200, JSON_TYPE, Map.of(), body, true, null);
-    }
-
     public static Response stream(String contentType, ChunkSource chunks) {
-        return new Response(200, contentType, Map.of(), new byte[0], false, chunks);
+        return new Response(200, contentType, Map.of(), new byte[0], ContentCoding.IDENTITY, chunks);
     }
 
     public Response withStatus(int newStatus) {
-        return new Response(newStatus, contentType, headers, body, compressed, chunks);
+        return new Response(newStatus, contentType, headers, body, coding, chunks);
+    }
+
+    /** Declares that the body already has {@code newCoding}, which must be {@link Request#getResponseCoding}. */
+    public Response withCoding(ContentCoding newCoding) {
+        return new Response(status, contentType, headers, body, newCoding, chunks);
     }
 
     public Response withHeader(String name, String value) {
         Map<String, String> newHeaders = new LinkedHashMap<>(headers);
         newHeaders.put(name, value);
-        return new Response(status, contentType, newHeaders, body, compressed, chunks);
+        return new Response(status, contentType, newHeaders, body, coding, chunks);
     }
 
     /** Produces a streamed body. The server calls it on the event loop after the socket took the previous chunk. */

@@ -9,11 +9,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
+import org.dunmore.weft.core.codec.ByteWriter;
 
 /** Turns a {@link Response} into Netty's message: content coding, framing and CORS headers. */
 final class ResponseEncoder {
@@ -28,11 +24,16 @@ final class ResponseEncoder {
     private ResponseEncoder() {}
 
     static Response compressIfAccepted(Response response, Request request) {
-        if (response.compressed() || response.body().length < MIN_COMPRESSED_BYTES || !request.acceptsGzip()) {
+        ContentCoding coding = request.getResponseCoding();
+        if (response.coding() == coding || response.body().length < MIN_COMPRESSED_BYTES) {
             return response;
         }
+        BodyPart part = coding.encodePart(ByteWriter.wrap(response.body()));
+        BodyWriter writer = coding.createWriter(part.bytes().length + BodyWriter.MAX_FRAMING_BYTES);
+        writer.writePart(part);
+        writer.writeTrailer();
         return new Response(
-                response.status(), response.contentType(), response.headers(), gzip(response.body()), true, null);
+                response.status(), response.contentType(), response.headers(), writer.takeOutput(), coding, null);
     }
 
     /** Returns the whole message, or only its head if the body is streamed. Without chunks, a close ends that body. */
@@ -50,27 +51,13 @@ final class ResponseEncoder {
         } else if (acceptsChunks) {
             headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        if (response.compressed()) {
-            headers.add(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+        if (response.coding() != ContentCoding.IDENTITY) {
+            headers.add(HttpHeaderNames.CONTENT_ENCODING, response.coding().getToken());
         }
         if (!keepAlive) {
             headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }
         response.headers().forEach(headers::set);
         return message;
-    }
-
-    private static byte[] gzip(byte[] body) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream(body.length / 3);
-        try (GZIPOutputStream stream = new GZIPOutputStream(output, Math.min(body.length, 8192)) {
-            {
-                def.setLevel(Deflater.BEST_SPEED);
-            }
-        }) {
-            stream.write(body);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return output.toByteArray();
     }
 }

@@ -2,20 +2,23 @@ package org.dunmore.weft.server.client.timeline;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.HashSet;
-import java.util.Set;
-import org.dunmore.weft.core.event.EventBody;
+import java.util.ArrayList;
+import java.util.List;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.jspecify.annotations.Nullable;
 
-/** The chunks of a backlog, rendered in one pass and kept only in deflated form. See journal/sync.md. */
+/** The chunks of a backlog, rendered in one pass and kept only in compressed form. See journal/sync.md. */
 final class ChunkCache {
     /** Readers of one gap advance in turn, so this needs to hold only the distance between them. */
     private static final int CACHE_BYTES = 3 << 20;
+
+    /** A longer prefetch would evict its own first chunks. */
+    private static final int MAX_PREFETCHED_BYTES = CACHE_BYTES * 2 / 3;
 
     /** Bounds the time of one chunk. Larger ones are sent event by event. */
     private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -23,73 +26,101 @@ final class ChunkCache {
     private final SizedCache<WholeChunk> chunks = new SizedCache<>(CACHE_BYTES, WholeChunk::estimateRetainedBytes);
     private final JsonOutput output = new JsonOutput(0);
 
-    /**
-     * Returns the chunk at {@code startPosition}. Returns null if the log ends in it, if it exceeds {@code maxBytes}, or
-     * if the viewer sent one of its events, which may need a transaction ID.
-     */
+    /** Returns the chunk at {@code startPosition}, or null if the log ends in it or it is too large. */
     @Nullable
-    WholeChunk findChunk(RoomReader reader, int startPosition, int maxBytes) {
-        Room room = reader.getRoom();
+    WholeChunk findChunk(RoomView view, ContentCoding coding, int startPosition) {
+        Room room = view.getRoom();
         if (startPosition + RenderCache.CHUNK_LENGTH > room.getLength()) {
             return null;
         }
-        String userId = reader.viewer().userId();
-        WholeChunk chunk = chunks.get(room.getNumber(), startPosition);
-        if (chunk != null && reader.view().isUnchanged(chunk.dependencies())) {
-            return chunk.json().inputLength() > maxBytes || chunk.senders().contains(userId) ? null : chunk;
+        WholeChunk chunk = chunks.get(room.getNumber(), createKey(startPosition, coding));
+        if (chunk != null && view.isUnchanged(chunk.dependencies())) {
+            return chunk;
         }
-        chunk = renderChunk(reader.view(), startPosition, Math.min(maxBytes, MAX_CHUNK_BYTES), userId);
+        chunk = renderChunk(view, coding, startPosition);
         if (chunk != null) {
-            chunks.put(room.getNumber(), startPosition, chunk);
+            chunks.put(room.getNumber(), createKey(startPosition, coding), chunk);
         }
         return chunk;
     }
 
-    /** Renders the chunks from {@code startPosition} on, one a bulk task, until they exceed {@code maxBytes}. */
-    void prefetchChunks(RoomReader reader, int startPosition, int maxBytes) {
-        if (maxBytes > 0 && startPosition % RenderCache.CHUNK_LENGTH == 0) {
-            reader.services().workQueue().addBulkTask(() -> {
-                WholeChunk chunk = findChunk(reader, startPosition, MAX_CHUNK_BYTES);
-                if (chunk != null && chunk.json().inputLength() > 0) {
-                    prefetchChunks(
-                            reader,
-                            startPosition + RenderCache.CHUNK_LENGTH,
-                            maxBytes - chunk.json().inputLength());
-                }
-            });
+    /** Returns the state rows in a range of the log, and reads only the chunks that are not cached in {@code coding}. */
+    List<StateRow> findStateRows(Room room, ContentCoding coding, int startPosition, int endPosition) {
+        List<StateRow> rows = new ArrayList<>();
+        int length = RenderCache.CHUNK_LENGTH;
+        for (int chunkStart = startPosition / length * length; chunkStart < endPosition; chunkStart += length) {
+            WholeChunk chunk = chunks.get(room.getNumber(), createKey(chunkStart, coding));
+            if (chunk == null) {
+                StateRow.collectRows(room, chunkStart, Math.min(chunkStart + length, endPosition), rows);
+            } else {
+                rows.addAll(chunk.stateRows());
+            }
         }
+        rows.removeIf(row -> row.position() < startPosition || row.position() >= endPosition);
+        return rows;
     }
 
-    private @Nullable WholeChunk renderChunk(RoomView view, int startPosition, int maxBytes, String excludedSender) {
+    /** Renders the chunks from {@code startPosition} on, one a bulk task, until they exceed {@code maxBytes}. */
+    void prefetchChunks(WorkQueue workQueue, RoomView view, ContentCoding coding, int startPosition, int maxBytes) {
+        if (startPosition % RenderCache.CHUNK_LENGTH != 0) {
+            return;
+        }
+        workQueue.addBulkTask(new Runnable() {
+            private int position = startPosition;
+            private int inputBytes;
+            private int retainedBytes;
+
+            @Override
+            public void run() {
+                WholeChunk chunk = findChunk(view, coding, position);
+                if (chunk != null) {
+                    position += RenderCache.CHUNK_LENGTH;
+                    inputBytes += chunk.json().inputLength();
+                    retainedBytes += chunk.estimateRetainedBytes();
+                    if (chunk.json().inputLength() > 0
+                            && inputBytes < maxBytes
+                            && retainedBytes < MAX_PREFETCHED_BYTES) {
+                        workQueue.addBulkTask(this);
+                    }
+                }
+            }
+        });
+    }
+
+    private @Nullable WholeChunk renderChunk(RoomView view, ContentCoding coding, int startPosition) {
         ViewDependencies dependencies = view.createDependencies();
-        Set<String> senders = new HashSet<>();
         IntList shownStatePositions = new IntArrayList();
+        List<StateRow> stateRows = new ArrayList<>(0);
         int messageCount = 0;
-        int endPosition = startPosition + RenderCache.CHUNK_LENGTH;
         output.clear();
-        for (int position = startPosition; position < endPosition; position++) {
+        for (int position = startPosition; position < startPosition + RenderCache.CHUNK_LENGTH; position++) {
             ShownEvent shown = view.showEvent(position, dependencies);
+            if (shown == null || shown.body().isState()) {
+                StateRow.collectRows(view.getRoom(), position, position + 1, stateRows);
+            }
             if (shown == null) {
                 continue;
             }
-            EventBody body = shown.body();
             EventRenderer.writeEvent(view, shown, dependencies, output);
-            if (output.getBytes().size() > maxBytes || body.sender().equals(excludedSender)) {
+            if (output.getBytes().size() > MAX_CHUNK_BYTES) {
                 return null;
             }
-            senders.add(body.sender());
-            messageCount += UnreadCount.isCounted(body.type()) ? 1 : 0;
-            if (body.isState()) {
+            messageCount += UnreadCount.isCounted(shown.body().type()) ? 1 : 0;
+            if (shown.body().isState()) {
                 shownStatePositions.add(position);
             }
         }
         return new WholeChunk(
                 startPosition,
-                DeflatedPart.deflateInput(output.getBytes()),
-                senders,
+                coding.encodePart(output.getBytes()),
                 messageCount,
-                WholeChunk.findStatePositions(view.getRoom(), startPosition, endPosition),
+                stateRows,
                 shownStatePositions,
                 dependencies);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The key is not stored. A start position is a multiple of the chunk length.
+    private static int createKey(int startPosition, ContentCoding coding) {
+        return startPosition + coding.ordinal();
     }
 }

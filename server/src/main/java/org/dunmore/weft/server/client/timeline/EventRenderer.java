@@ -23,7 +23,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Turns stored events into the JSON of client events. */
 final class EventRenderer {
-    private static final String ARRIVAL_INDEX = "org.dunmore.weft.arrival_index";
+    private static final byte[] EVENT_ID = JsonOutput.encodeName("event_id");
+    private static final byte[] SENDER = JsonOutput.encodeName("sender");
+    private static final byte[] TYPE = JsonOutput.encodeName("type");
+    private static final byte[] CONTENT = JsonOutput.encodeName("content");
+    private static final byte[] TIMESTAMP = JsonOutput.encodeName("origin_server_ts");
+    private static final byte[] UNSIGNED = JsonOutput.encodeName("unsigned");
+    private static final byte[] ARRIVAL_INDEX = JsonOutput.encodeName("org.dunmore.weft.arrival_index");
+    private static final byte[] MESSAGE_TYPE = ("\"" + EventTypes.MESSAGE + "\"").getBytes(UTF_8);
     private static final String CONCURRENT_WITH_BAN = "org.dunmore.weft.concurrent_with_ban";
     private static final String SYNTHETIC = "org.dunmore.weft.synthetic";
     private static final Base64.Encoder ID_ENCODER = Base64.getUrlEncoder().withoutPadding();
@@ -57,7 +64,7 @@ final class EventRenderer {
         EventBody body = shown.body();
         Content content = renderContent(room, shown);
         beginEvent(event.getId(), event.getTimestamp(), body, content.json, output);
-        output.writeNumber(ARRIVAL_INDEX, event.getPosition());
+        output.writeName(ARRIVAL_INDEX).writeNumber(event.getPosition());
         if (shown.concurrentWithBan()) {
             output.writeBoolean(CONCURRENT_WITH_BAN, true);
         }
@@ -134,12 +141,18 @@ final class EventRenderer {
     /** Writes an event up to the start of its {@code unsigned} object. */
     private static void beginEvent(EventId id, long timestamp, EventBody body, byte[] content, JsonOutput output) {
         output.beginObject()
-                .writeName("event_id")
+                .writeName(EVENT_ID)
                 .beginValue()
-                .writeAscii("\"$")
+                .writeByte('"')
+                .writeByte('$')
                 .writeBytes(ID_ENCODER.encode(id.toBytes()))
                 .writeByte('"');
-        output.writeString("sender", body.sender()).writeString("type", body.type());
+        output.writeName(SENDER).writeString(body.sender()).writeName(TYPE);
+        if (body.type().equals(EventTypes.MESSAGE)) {
+            output.writeRaw(MESSAGE_TYPE);
+        } else {
+            output.writeString(body.type());
+        }
         String stateKey = body.stateKey();
         if (stateKey != null) {
             output.writeString("state_key", stateKey);
@@ -148,10 +161,12 @@ final class EventRenderer {
         if (redactedId != null) {
             output.writeString("redacts", redactedId.toString());
         }
-        output.writeName("content")
+        output.writeName(CONTENT)
                 .writeRaw(content)
-                .writeNumber("origin_server_ts", timestamp)
-                .beginObject("unsigned");
+                .writeName(TIMESTAMP)
+                .writeNumber(timestamp)
+                .writeName(UNSIGNED)
+                .beginObject();
     }
 
     private static void endEvent(JsonOutput output) {

@@ -55,6 +55,18 @@ final class JsonOutput {
         return this;
     }
 
+    /** Encodes a property name that needs no escaping, for {@link #writeName(byte[])}. */
+    static byte[] encodeName(String name) {
+        return ("\"" + name + "\":").getBytes(UTF_8);
+    }
+
+    /** Writes a result of {@link #encodeName}, with one copy. */
+    JsonOutput writeName(byte[] encodedName) {
+        beginValue().writeBytes(encodedName);
+        needsComma = false;
+        return this;
+    }
+
     /** Writes a property name of any characters. */
     JsonOutput writeEscapedName(String name) {
         writeString(name);
@@ -73,7 +85,11 @@ final class JsonOutput {
     }
 
     JsonOutput writeNumber(String name, long value) {
-        writeName(name).beginValue().writeAscii(Long.toString(value));
+        return writeName(name).writeNumber(value);
+    }
+
+    JsonOutput writeNumber(long value) {
+        beginValue().writeAscii(Long.toString(value));
         return this;
     }
 

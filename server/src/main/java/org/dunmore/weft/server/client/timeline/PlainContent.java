@@ -27,8 +27,7 @@ final class PlainContent {
                     ? skipString(content, nameEnd + 1, true)
                     : skipInteger(content, nameEnd + 1);
             if (offset == content.length - 1 && content[offset] == '}') {
-                // Decoding replaces every invalid UTF-8 sequence with U+FFFD.
-                return new String(content, UTF_8).indexOf('\uFFFD') < 0;
+                return true;
             }
         }
         return false;
@@ -38,12 +37,14 @@ final class PlainContent {
     private static boolean isNewName(byte[] content, int[] nameStarts, int index, int nameEnd) {
         int start = nameStarts[index];
         for (int other = 0; other < index; other++) {
-            if (Arrays.equals(
-                    content, start, nameEnd, content, nameStarts[other], nameStarts[other] + nameEnd - start)) {
+            if (content[nameStarts[other] + 1] == content[start + 1]
+                    && Arrays.equals(
+                            content, start, nameEnd, content, nameStarts[other], nameStarts[other] + nameEnd - start)) {
                 return false;
             }
         }
-        return !Arrays.equals(content, start, nameEnd, URL_NAME, 0, URL_NAME.length);
+        return nameEnd - start != URL_NAME.length
+                || !Arrays.equals(content, start, nameEnd, URL_NAME, 0, URL_NAME.length);
     }
 
     /** Returns the offset after the string at {@code startOffset}, or {@link #REFUSED}. */
@@ -52,12 +53,22 @@ final class PlainContent {
             return REFUSED;
         }
         int offset = startOffset + 1;
+        boolean isDecoded = false;
         while (offset < content.length) {
-            int value = content[offset++] & 0xFF;
+            byte value = content[offset++];
+            if (value > '"' && value != '\\') {
+                continue;
+            }
             if (value == '"') {
                 return offset;
             }
-            if (value < ' '
+            if (value < 0) {
+                // Decoding replaces every invalid UTF-8 sequence with U+FFFD.
+                if (!isDecoded && new String(content, UTF_8).indexOf('\uFFFD') >= 0) {
+                    return REFUSED;
+                }
+                isDecoded = true;
+            } else if (value < ' '
                     || (value == '\\'
                             && (!allowsEscapes
                                     || offset == content.length

@@ -2,8 +2,6 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** The section of one joined or left room in a sync response, and the cursor that follows it. */
 final class RoomUpdate {
     /** Bounds a page of events that the client is not shown. */
-    private static final int MAX_PAGE_LENGTH = 32 * RenderCache.CHUNK_LENGTH;
+    private static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
+
+    /** A page with less space left does not try to take a whole chunk. */
+    static final int TYPICAL_CHUNK_BYTES = 96 << 10;
 
     private static final int RETRACTION_BYTES = 320;
 
@@ -32,8 +33,8 @@ final class RoomUpdate {
     /** Events that follow the timeline's range of the log: synthetic redactions, and the user's removal. */
     private final List<RenderedEvent> trailingEvents = new ArrayList<>();
 
-    /** The accepted state events in the page's range, shown or not. */
-    private final IntList statePositions = new IntArrayList();
+    /** The state events in the page's range. */
+    private final List<StateRow> stateRows = new ArrayList<>();
 
     private List<byte[]> accountData = List.of();
     private List<byte[]> ephemeralEvents = List.of();
@@ -116,7 +117,7 @@ final class RoomUpdate {
         state.addMissingState(since.state(), startPosition);
         IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
         chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
-        state.addPage(statePositions, position, shownPositions);
+        state.addPage(stateRows, position, shownPositions);
         addLazyMembers(since.state(), startPosition);
         unreadChanged =
                 unread.count() != since.unread().count() || since.unread().equals(UnreadCount.UNKNOWN);
@@ -150,7 +151,9 @@ final class RoomUpdate {
     /** Renders up to {@code maxBytes} of the next page in the background, while the client reads this one. */
     void prefetchNextPage(int maxBytes) {
         if (!chunks.isEmpty()) {
-            reader.services().chunkCache().prefetchChunks(reader, cursor.position(), maxBytes);
+            TimelineServices services = reader.services();
+            services.chunkCache()
+                    .prefetchChunks(services.workQueue(), reader.view(), options.coding(), cursor.position(), maxBytes);
         }
     }
 
@@ -211,9 +214,7 @@ final class RoomUpdate {
     }
 
     private void addEvent(int position) {
-        if (WholeChunk.isAcceptedState(room.getEvent(position))) {
-            statePositions.add(position);
-        }
+        StateRow.collectRows(room, position, position + 1, stateRows);
         RenderedEvent event = reader.readEvent(position);
         if (event != null) {
             unread = unread.addEvent(position, event.sender(), event.type(), reader.viewer());
@@ -227,13 +228,16 @@ final class RoomUpdate {
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
     private boolean addWholeChunk(int position, int maxBytes) {
-        WholeChunk chunk = takesWholeChunks() && unread.readPosition() < position
-                ? reader.services().chunkCache().findChunk(reader, position, maxBytes)
+        WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks() && unread.readPosition() < position
+                ? reader.services().chunkCache().findChunk(reader.view(), options.coding(), position)
                 : null;
-        if (chunk == null) {
+        // An event of the viewer may need a transaction ID.
+        if (chunk == null
+                || chunk.json().inputLength() > maxBytes
+                || chunk.getSenders().contains(reader.viewer().userId())) {
             return false;
         }
-        statePositions.addAll(chunk.statePositions());
+        stateRows.addAll(chunk.stateRows());
         unread = new UnreadCount(unread.readPosition(), unread.count() + chunk.messageCount());
         if (chunk.json().inputLength() > 0) {
             chunks.add(chunk);
@@ -250,7 +254,7 @@ final class RoomUpdate {
 
     private Set<String> collectSenders() {
         Set<String> senders = RenderedEvent.collectSenders(timeline);
-        chunks.forEach(chunk -> senders.addAll(chunk.senders()));
+        chunks.forEach(chunk -> senders.addAll(chunk.getSenders()));
         return senders;
     }
 

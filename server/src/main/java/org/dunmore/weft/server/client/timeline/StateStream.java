@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.http.BodyWriter;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ final class StateStream implements Response.ChunkSource {
     private final String suffix;
     private final Iterator<StateEvent> events;
     private final Consumer<StateEvent> eventWriter;
-    private final @Nullable GzipWriter gzip;
+    private final BodyWriter body;
     private boolean finished;
 
     private StateStream(
@@ -31,12 +33,12 @@ final class StateStream implements Response.ChunkSource {
             String suffix,
             List<StateEvent> events,
             Consumer<StateEvent> eventWriter,
-            boolean compress) {
+            ContentCoding coding) {
         this.output = output;
         this.suffix = suffix;
         this.events = events.iterator();
         this.eventWriter = eventWriter;
-        gzip = compress ? new GzipWriter() : null;
+        body = coding.createWriter(0);
     }
 
     /** Returns the served events of {@code state} that match, in log order, in which they are cheapest to read. */
@@ -69,10 +71,9 @@ final class StateStream implements Response.ChunkSource {
             String suffix,
             List<StateEvent> events,
             Consumer<StateEvent> eventWriter) {
-        boolean compress = request.acceptsGzip();
-        Response response =
-                Response.stream("application/json", new StateStream(output, suffix, events, eventWriter, compress));
-        return compress ? response.withHeader("content-encoding", "gzip") : response;
+        ContentCoding coding = request.getResponseCoding();
+        return Response.stream("application/json", new StateStream(output, suffix, events, eventWriter, coding))
+                .withCoding(coding);
     }
 
     @Override
@@ -88,15 +89,10 @@ final class StateStream implements Response.ChunkSource {
         if (finished) {
             bytes.writeBytes(suffix.getBytes(UTF_8));
         }
-        if (gzip == null) {
-            byte[] chunk = bytes.toByteArray();
-            bytes.clear();
-            return chunk;
-        }
-        gzip.drainPart(bytes);
+        body.drainPart(bytes);
         if (finished) {
-            gzip.writeTrailer();
+            body.writeTrailer();
         }
-        return gzip.takeOutput();
+        return body.takeOutput();
     }
 }

@@ -2,7 +2,6 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -14,16 +13,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state section of one room in a sync response.
@@ -96,23 +91,24 @@ final class StateUpdate {
             });
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
-            visitStateEvents(
-                    WholeChunk.findStatePositions(room, cursor.correctionPosition(), endPosition), (event, winner) -> {
-                        if (winner == null) {
-                            EventBody body = event.getBody();
-                            removedPositionsByKey.put(
-                                    List.of(body.type(), requireNonNull(body.stateKey())), event.getPosition());
-                        } else if (winner.position() != event.getPosition() && winner.position() < endPosition) {
-                            addEvent(winner);
-                        }
-                    });
+            ChunkCache chunkCache = reader.services().chunkCache();
+            for (StateRow row :
+                    chunkCache.findStateRows(room, options.coding(), cursor.correctionPosition(), endPosition)) {
+                StateEvent winner = target.get(row.type(), row.stateKey());
+                if (winner == null) {
+                    removedPositionsByKey.put(List.of(row.type(), row.stateKey()), row.position());
+                } else if (winner.position() != row.position() && winner.position() < endPosition) {
+                    addEvent(winner);
+                }
+            }
         }
     }
 
     /** Accounts for the state events of a page that ends at {@code endPosition}, of which its timeline has {@code shownPositions}. */
-    void addPage(IntList statePositions, int endPosition, IntSet shownPositions) {
-        visitStateEvents(statePositions, (event, winner) -> {
-            int position = event.getPosition();
+    void addPage(List<StateRow> rows, int endPosition, IntSet shownPositions) {
+        for (StateRow row : rows) {
+            StateEvent winner = target.get(row.type(), row.stateKey());
+            int position = row.position();
             if (winner != null && winner.position() == position) {
                 if (options.useStateAfter() || !shownPositions.contains(position)) {
                     addEvent(winner);
@@ -125,7 +121,7 @@ final class StateUpdate {
                         && (winner.position() >= endPosition || shownPositions.contains(winner.position()));
                 correctionPosition = winnerFollows ? RoomCursor.NONE : position;
             }
-        });
+        }
     }
 
     /**
@@ -217,15 +213,6 @@ final class StateUpdate {
                 ? event.stateKey().equals(reader.viewer().userId())
                 : event.stateKey().isEmpty()
                         && (event.type().equals(EventTypes.POWER_LEVELS) || DESCRIPTION_TYPES.contains(event.type()));
-    }
-
-    /** Visits each state event with the target state's event for the same key. */
-    private void visitStateEvents(IntList positions, BiConsumer<StoredEvent, @Nullable StateEvent> visitor) {
-        for (int position : positions) {
-            StoredEvent event = room.getEvent(position);
-            EventBody body = event.getBody();
-            visitor.accept(event, target.get(body.type(), requireNonNull(body.stateKey())));
-        }
     }
 
     static IntSet collectStatePositions(List<RenderedEvent> events) {

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to answer a sync request: what the client lacks, up to the limits of one response. */
 final class SyncBatch {
-    /** About 1,500 messages, which take 5 s to send compressed at 256 kbit/s. */
-    private static final int PAGE_BYTES = 512 << 10;
 
     /** Rooms that are new to the client wait for the next response once this size or time is reached. */
     private static final int WINDOW_BYTES = 2 << 20;
@@ -39,6 +37,7 @@ final class SyncBatch {
     private final SyncOptions options;
     private final SyncToken since;
     private final boolean isInitial;
+    private final int maxPageBytes;
     private final long startNanos = System.nanoTime();
     private final InviteUpdates invites;
     private final Map<Integer, RoomCursor> cursors = new LinkedHashMap<>();
@@ -73,6 +72,7 @@ final class SyncBatch {
         this.viewer = viewer;
         this.options = options;
         isInitial = sinceToken == null;
+        maxPageBytes = services.pageSizes().getMaxBytes(viewer);
         since = Objects.requireNonNullElse(sinceToken, SyncToken.EMPTY);
         invites = new InviteUpdates(since.invites());
         latestJoinTimestamp = since.latestJoinTimestamp();
@@ -107,14 +107,18 @@ final class SyncBatch {
                 && accountData.isEmpty();
     }
 
+    /** Prepares for the client's next request, if this response leaves a backlog. */
     void prefetchNextPages() {
-        for (RoomUpdate update : joinedRooms) {
-            update.prefetchNextPage(PAGE_BYTES / joinedRooms.size());
+        if (hasBacklog) {
+            services.pageSizes().recordPage(viewer, byteCount);
+            List<RoomUpdate> updates =
+                    joinedRooms.stream().filter(RoomUpdate::hasBacklog).toList();
+            updates.forEach(update -> update.prefetchNextPage(maxPageBytes / updates.size()));
         }
     }
 
     Response toResponse() {
-        SyncOutput syncOutput = new SyncOutput(options.acceptsGzip());
+        SyncOutput syncOutput = new SyncOutput(options.coding());
         JsonOutput output = syncOutput.getJson().beginObject();
         output.writeString("next_batch", services.tokens().formatToken(nextToken, viewer))
                 .writeEvents("account_data", accountData);
@@ -193,15 +197,16 @@ final class SyncBatch {
         memberRoomIds.add(room.getId());
     }
 
-    /** Serves the shortest backlogs first, and divides what they leave among the rest. */
+    /** Serves the shortest backlogs first, and divides what they leave among the rest, in shares that fit a chunk. */
     private void readPages() {
         pages.sort(BACKLOG_ORDER);
         int remainingCount = pages.size();
         for (Page page : pages) {
             RoomUpdate update = new RoomUpdate(page.reader, options);
+            int freeBytes = Math.max(0, maxPageBytes - byteCount);
             update.readPage(
                     page.cursor,
-                    Math.max(0, PAGE_BYTES - byteCount) / remainingCount--,
+                    Math.max(freeBytes / remainingCount--, Math.min(freeBytes, RoomUpdate.TYPICAL_CHUNK_BYTES)),
                     startNanos + WorkQueue.TURN_NANOS,
                     since.replayTimestamp() > 0);
             update.readUserData(page.streamPosition);

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.timeline;
 
 import java.util.Objects;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import tools.jackson.databind.JsonNode;
@@ -17,7 +18,7 @@ record SyncOptions(
         boolean includeLeave,
         boolean fullState,
         boolean useStateAfter,
-        boolean acceptsGzip) {
+        ContentCoding coding) {
 
     static SyncOptions fromRequest(Request request, Viewer viewer, UserDataSource userData) {
         String text = Objects.requireNonNullElse(request.findQueryParameter("filter"), "");
@@ -31,10 +32,10 @@ record SyncOptions(
                 filter,
                 "true".equals(request.findQueryParameter("full_state")),
                 "true".equals(request.findQueryParameter("use_state_after")),
-                request.acceptsGzip());
+                request.getResponseCoding());
     }
 
-    static SyncOptions fromFilter(JsonNode filter, boolean fullState, boolean useStateAfter, boolean acceptsGzip) {
+    static SyncOptions fromFilter(JsonNode filter, boolean fullState, boolean useStateAfter, ContentCoding coding) {
         JsonNode room = EventFilter.getSection(filter, "room");
         return new SyncOptions(
                 EventFilter.fromJson(room),
@@ -46,6 +47,6 @@ record SyncOptions(
                 EventFilter.getFlag(room, "include_leave"),
                 fullState,
                 useStateAfter,
-                acceptsGzip);
+                coding);
     }
 }

@@ -1,16 +1,20 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.server.http.BodyPart;
+import org.dunmore.weft.server.http.BodyWriter;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Response;
-import org.jspecify.annotations.Nullable;
 
-/** The body of a sync response. It is compressed here only if it has a chunk whose deflated form is shared. */
+/** The body of a sync response. It is compressed here only if it has a chunk whose compressed form is shared. */
 final class SyncOutput {
     private final JsonOutput json = new JsonOutput(1024);
-    private final boolean compress;
-    private @Nullable GzipWriter gzip;
+    private final ContentCoding coding;
+    private final List<BodyPart> parts = new ArrayList<>(0);
 
-    SyncOutput(boolean compress) {
-        this.compress = compress;
+    SyncOutput(ContentCoding coding) {
+        this.coding = coding;
     }
 
     JsonOutput getJson() {
@@ -18,24 +22,27 @@ final class SyncOutput {
     }
 
     Response toResponse() {
-        if (gzip == null) {
+        if (parts.isEmpty()) {
             return Response.json(json.getBytes().toByteArray());
         }
-        gzip.drainPart(json.getBytes());
-        gzip.writeTrailer();
-        return Response.gzippedJson(gzip.takeOutput());
+        drainJson();
+        BodyWriter writer = coding.createWriter(parts.stream()
+                .mapToInt(part -> part.bytes().length + BodyWriter.MAX_FRAMING_BYTES)
+                .sum());
+        parts.forEach(writer::writePart);
+        writer.writeTrailer();
+        return Response.json(writer.takeOutput()).withCoding(coding);
     }
 
     /** Writes array elements that are joined by commas. */
-    void writeValues(DeflatedPart values) {
-        if (!compress) {
-            json.writeRaw(values.inflateInput());
-            return;
-        }
-        if (gzip == null) {
-            gzip = new GzipWriter();
-        }
-        gzip.drainPart(json.beginValue());
-        gzip.writePart(values);
+    void writeValues(BodyPart values) {
+        json.beginValue();
+        drainJson();
+        parts.add(values);
+    }
+
+    private void drainJson() {
+        parts.add(coding.encodePart(json.getBytes()));
+        json.getBytes().clear();
     }
 }

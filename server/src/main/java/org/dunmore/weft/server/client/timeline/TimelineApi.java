@@ -9,6 +9,7 @@ import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +41,7 @@ public final class TimelineApi {
                 userData,
                 new RenderCache(),
                 new ChunkCache(),
+                new PageSizes(context.time()),
                 new RoomSummaries(),
                 new SyncTokens(context.store(), rooms),
                 new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp));
@@ -92,7 +94,7 @@ public final class TimelineApi {
 
     /** Throws the {@code MatrixException} with which /sync would refuse {@code filter}. */
     public static void validateFilter(JsonNode filter) {
-        var _ = SyncOptions.fromFilter(filter, false, false, false);
+        var _ = SyncOptions.fromFilter(filter, false, false, ContentCoding.IDENTITY);
     }
 
     public RoomView getView(Room room) {

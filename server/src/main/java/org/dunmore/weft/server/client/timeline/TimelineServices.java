@@ -18,6 +18,7 @@ record TimelineServices(
         UserDataSource userData,
         RenderCache renderCache,
         ChunkCache chunkCache,
+        PageSizes pageSizes,
         RoomSummaries summaries,
         SyncTokens tokens,
         WorkQueue workQueue) {

@@ -18,12 +18,18 @@ final class WorkQueue {
     /** During a catch-up, bulk tasks pause for this multiple of their time: servers further down wait for this one. */
     private static final int CATCH_UP_PAUSE_FACTOR = 6;
 
+    /** A turn in a catch-up is longer than {@link #TURN_NANOS} if imports have extended the pause before it. */
+    private static final long MAX_CATCH_UP_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
     private final EventLoop eventLoop;
     private final ArrayDeque<Runnable> liveTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> bulkTasks = new ArrayDeque<>();
     private final BooleanSupplier catchingUp;
     private boolean scheduled;
     private boolean bulkPaused;
+
+    /** The time that the next turn of bulk tasks may take. */
+    private long bulkTurnNanos = TURN_NANOS;
 
     WorkQueue(EventLoop eventLoop, BooleanSupplier catchingUp) {
         this.catchingUp = catchingUp;
@@ -70,7 +76,7 @@ final class WorkQueue {
 
     private void runTurn() {
         try {
-            runTasks(liveTasks);
+            runTasks(liveTasks, TURN_NANOS);
             if (!bulkPaused && !bulkTasks.isEmpty()) {
                 runBulkTasks();
             }
@@ -84,24 +90,28 @@ final class WorkQueue {
 
     private void runBulkTasks() {
         long startNanos = System.nanoTime();
-        runTasks(bulkTasks);
+        runTasks(bulkTasks, bulkTurnNanos);
+        bulkTurnNanos = TURN_NANOS;
         if (catchingUp.getAsBoolean()) {
             bulkPaused = true;
+            long endNanos = System.nanoTime();
             var _ = eventLoop.schedule(
-                    this::resumeBulkTasks,
-                    CATCH_UP_PAUSE_FACTOR * (System.nanoTime() - startNanos),
+                    () -> resumeBulkTasks(endNanos),
+                    CATCH_UP_PAUSE_FACTOR * (endNanos - startNanos),
                     TimeUnit.NANOSECONDS);
         }
     }
 
-    private void resumeBulkTasks() {
+    private void resumeBulkTasks(long pauseStartNanos) {
         bulkPaused = false;
+        bulkTurnNanos = Math.clamp(
+                (System.nanoTime() - pauseStartNanos) / CATCH_UP_PAUSE_FACTOR, TURN_NANOS, MAX_CATCH_UP_TURN_NANOS);
         scheduleTurn();
     }
 
-    private static void runTasks(ArrayDeque<Runnable> tasks) {
+    private static void runTasks(ArrayDeque<Runnable> tasks, long turnNanos) {
         long startNanos = System.nanoTime();
-        while (!tasks.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS) {
+        while (!tasks.isEmpty() && System.nanoTime() - startNanos < turnNanos) {
             tasks.remove().run();
         }
     }

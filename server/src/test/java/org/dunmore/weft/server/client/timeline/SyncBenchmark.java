@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,14 +22,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.server.http.BodyWriterTest;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.HttpLimits;
 import org.dunmore.weft.server.http.HttpServer;
 
 /**
  * Measures /sync over HTTP on one event loop, while a local user sends 100 messages a second. The arguments are {@code
- * gap CLIENT_COUNT gzip|identity} or {@code live CLIENT_COUNT ROOM_SIZE}.
+ * gap CLIENT_COUNT zstd|gzip|identity} or {@code live CLIENT_COUNT ROOM_SIZE}.
  */
 public final class SyncBenchmark {
     private static final int GAP_LENGTH = 200_000;
@@ -181,10 +181,9 @@ public final class SyncBenchmark {
             int lengthIndex = head.indexOf("content-length: ") + "content-length: ".length();
             bodyLength = Integer.parseInt(head, lengthIndex, head.indexOf("\r", lengthIndex), 10);
             byte[] bytes = input.readNBytes(bodyLength);
-            if (head.indexOf("gzip") >= 0) {
-                try (GZIPInputStream stream = new GZIPInputStream(new ByteArrayInputStream(bytes), 16_384)) {
-                    bytes = stream.readAllBytes();
-                }
+            if (head.indexOf("content-encoding") >= 0) {
+                bytes = BodyWriterTest.decodeBody(
+                        head.indexOf("gzip") >= 0 ? ContentCoding.GZIP : ContentCoding.ZSTD, bytes);
             }
             String body = new String(bytes, StandardCharsets.ISO_8859_1);
             assertThat(body.startsWith("{\"next_batch\":\""))

@@ -24,12 +24,14 @@ import tools.jackson.databind.JsonNode;
 
 class SyncTest extends TwoServerRoom {
     /** Bug table row 4: late events reach an existing token, in pages and with no gap. */
-    @Test
-    void lateEventsReachAnExistingTokenInPages() {
+    @ParameterizedTest
+    @ValueSource(strings = {"zstd", "gzip", "identity"})
+    void lateEventsReachAnExistingTokenInPages(String coding) {
+        west.acceptEncoding = coding;
         SyncClient client = new SyncClient(alice, room);
         SyncClient sharingClient = new SyncClient(creator, room);
         List<String> expected = new ArrayList<>(alice.sendTexts(room, "west", 5));
-        expected.addAll(bob.sendTexts(room, "x".repeat(300), 3000));
+        expected.addAll(bob.sendTexts(room, "x".repeat(300), 6000));
         client.catchUp();
         heal();
         west.userData.transactionIdsByPosition.put(
@@ -42,7 +44,7 @@ class SyncTest extends TwoServerRoom {
         assertThat(client.getTexts()).isEqualTo(expected);
         assertThat(sharingClient.getTexts()).isEqualTo(expected);
         assertThat(client.limitedCount).isZero();
-        assertThat(client.compressedCount).isPositive();
+        assertThat(client.compressedCount > 0).isEqualTo(!coding.equals("identity"));
         assertThat(client.timeline)
                 .filteredOn(event ->
                         event.at("/unsigned/transaction_id").stringValue("").equals("t\"1"))

@@ -37,6 +37,7 @@ final class TestServer implements TimeSource, CommitGate {
     final ServerIdentity identity;
     final TestUserData userData = new TestUserData();
     final List<RoomGateway.RemoteInvite> remoteInvites = new ArrayList<>();
+    String acceptEncoding = "gzip, zstd";
     long wallMillis = 1_800_000_000_000L;
     final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,13 +17,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.server.http.BodyWriterTest;
+import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import tools.jackson.databind.JsonNode;
@@ -40,11 +40,14 @@ record TestUser(TestServer server, String id) {
                         .takeWhile(Objects::nonNull)
                         .forEach(bytes::writeBytes);
             }
-            boolean compressed = response.compressed() || response.headers().containsKey("content-encoding");
-            return new Reply(
-                    response.status(),
-                    compressed,
-                    Json.MAPPER.readTree(compressed ? inflate(bytes.toByteArray()) : bytes.toByteArray()));
+            try {
+                return new Reply(
+                        response.status(),
+                        response.coding() != ContentCoding.IDENTITY,
+                        Json.MAPPER.readTree(BodyWriterTest.decodeBody(response.coding(), bytes.toByteArray())));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         JsonNode assertOk() {
@@ -55,14 +58,6 @@ record TestUser(TestServer server, String id) {
         void assertError(int expectedStatus, String expectedCode) {
             assertThat(status + " " + body.path("errcode").stringValue(""))
                     .isEqualTo(expectedStatus + " " + expectedCode);
-        }
-
-        private static byte[] inflate(byte[] bytes) {
-            try (GZIPInputStream stream = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-                return stream.readAllBytes();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
         }
     }
 
@@ -149,7 +144,7 @@ record TestUser(TestServer server, String id) {
 
     CompletableFuture<Reply> startRequest(String path) {
         HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/_matrix/client/v3" + path);
-        head.headers().add("authorization", "Bearer " + id).add("accept-encoding", "gzip");
+        head.headers().add("authorization", "Bearer " + id).add("accept-encoding", server.acceptEncoding);
         CompletableFuture<Reply> reply = server.router
                 .route(new Request(head, new byte[0], InetAddress.getLoopbackAddress()))
                 .thenApply(Reply::fromResponse);

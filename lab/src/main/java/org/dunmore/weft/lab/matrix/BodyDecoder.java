@@ -1,0 +1,43 @@
+package org.dunmore.weft.lab.matrix;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.Arrays;
+
+/** Decompresses response bodies. Netty's decompressor would create a native context and a window for each response. */
+final class BodyDecoder {
+    private static final int INITIAL_BUFFER_BYTES = 1 << 20;
+    private static final ThreadLocal<BodyDecoder> DECODER = ThreadLocal.withInitial(BodyDecoder::new);
+
+    private final ZstdDecompressCtx context = new ZstdDecompressCtx();
+    private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+
+    private BodyDecoder() {}
+
+    /** Throws {@link ZstdException} if a compressed body is malformed or decodes to more than {@code maxBytes}. */
+    static byte[] decodeBody(FullHttpResponse response, int maxBytes) {
+        byte[] body = ByteBufUtil.getBytes(response.content());
+        return response.headers().contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true)
+                ? DECODER.get().decompressFrame(body, maxBytes)
+                : body;
+    }
+
+    private byte[] decompressFrame(byte[] frame, int maxBytes) {
+        while (true) {
+            try {
+                return Arrays.copyOf(
+                        buffer, context.decompressByteArray(buffer, 0, buffer.length, frame, 0, frame.length));
+            } catch (ZstdException exception) {
+                if (exception.getErrorCode() != Zstd.errDstSizeTooSmall() || buffer.length >= maxBytes) {
+                    throw exception;
+                }
+                buffer = new byte[Math.min(4 * buffer.length, maxBytes)];
+            }
+        }
+    }
+}
