@@ -7,6 +7,9 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -45,6 +48,16 @@ public final class Contents {
         return body.type().equals(EventTypes.CREATE) && body.isState()
                 ? content
                 : content.retain(KEPT_PROPERTIES.getOrDefault(body.type(), List.of()));
+    }
+
+    /** For callers without a {@link RoomView}. Returns the body, redacted if any redaction names it, in effect or not. */
+    public static EventBody redactIfTargeted(KeyValueStore store, Room room, int position) {
+        StoredEvent event = room.getEvent(position);
+        EventBody body = event.getBody();
+        return Redactions.isTargeted(store, room, event)
+                ? new EventBody(
+                        body.sender(), body.type(), body.stateKey(), Json.MAPPER.writeValueAsBytes(redactContent(body)))
+                : body;
     }
 
     /** Returns the event that {@code body} redacts, or null if it is not a well-formed redaction. */

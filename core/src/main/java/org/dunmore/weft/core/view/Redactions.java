@@ -68,7 +68,7 @@ final class Redactions {
         if (targetId == null) {
             return;
         }
-        byte[] key = startKey(targetId)
+        byte[] key = startKey(room, targetId)
                 .writeInt(redaction.getBranchIndex())
                 .writeInt(redaction.getFrontierBefore())
                 .writeString(body.sender())
@@ -76,14 +76,18 @@ final class Redactions {
         if (store.get(key) == null) {
             store.put(key, new ByteWriter().writeInt(redaction.getPosition()).toByteArray());
             // A point look-up of this marker costs less than a scan, and nearly every event lacks one.
-            store.put(startKey(targetId).toByteArray(), new byte[0]);
+            store.put(startKey(room, targetId).toByteArray(), new byte[0]);
             targets.addTarget(targetId.word0());
         }
     }
 
     /** Returns whether any redaction names {@code target}, in effect or not. */
     boolean isTargeted(StoredEvent target) {
-        return targets.mayContain(target) && store.get(startKey(target.getId()).toByteArray()) != null;
+        return targets.mayContain(target) && isTargeted(store, room, target);
+    }
+
+    static boolean isTargeted(KeyValueStore store, Room room, StoredEvent target) {
+        return store.get(startKey(room, target.getId()).toByteArray()) != null;
     }
 
     /**
@@ -95,7 +99,7 @@ final class Redactions {
     StoredEvent findRedaction(StoredEvent target, IntConsumer suppressionListener) {
         IntList positions = new IntArrayList();
         store.scanPrefix(
-                startKey(target.getId()).toByteArray(),
+                startKey(room, target.getId()).toByteArray(),
                 (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
         List<StoredEvent> applied = new ArrayList<>();
         for (int position : positions) {
@@ -176,7 +180,7 @@ final class Redactions {
         return position;
     }
 
-    private ByteWriter startKey(EventId targetId) {
+    private static ByteWriter startKey(Room room, EventId targetId) {
         ByteWriter key = Table.REDACTIONS.startKey().writeInt(room.getNumber());
         targetId.write(key);
         return key;

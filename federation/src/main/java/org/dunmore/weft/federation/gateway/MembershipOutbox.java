@@ -22,6 +22,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Dialer;
@@ -195,14 +196,14 @@ public final class MembershipOutbox {
         return null;
     }
 
-    private static List<EventBody> buildStrippedState(Entry entry) {
+    private List<EventBody> buildStrippedState(Entry entry) {
         RoomState state = entry.room.getCurrentState();
-        EventBody invite = entry.room.getEvent(entry.position).getBody();
+        EventBody invite = Contents.redactIfTargeted(context.store(), entry.room, entry.position);
         List<EventBody> stripped = Stream.concat(
                         STRIPPED_TYPES.stream().map(type -> state.get(type, "")),
                         Stream.ofNullable(state.get(EventTypes.MEMBER, invite.sender())))
                 .filter(Objects::nonNull)
-                .map(event -> entry.room.getEvent(event.position()).getBody())
+                .map(event -> Contents.redactIfTargeted(context.store(), entry.room, event.position()))
                 .filter(body -> body.content().length <= Invite.MAX_CONTENT_BYTES)
                 .collect(Collectors.toCollection(ArrayList::new));
         stripped.add(

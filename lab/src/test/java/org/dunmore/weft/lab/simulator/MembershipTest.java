@@ -1,14 +1,18 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.wire.Message;
@@ -136,6 +140,28 @@ class MembershipTest {
         fixture.simulation().await(fixture.getUser(2).join(fixture.roomId()));
         fixture.awaitConvergence(0, 1, 2);
         assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void inviteCarriesNoRedactedState() {
+        Fixture fixture = Fixture.create(new Simulation(1, 2), 1);
+        SimulatedUser creator = fixture.getUser(0);
+        Function<EventBody, EventId> sender =
+                body -> fixture.simulation().await(creator.sendEvents(fixture.roomId(), List.of(body)));
+        var _ = sender.apply(creator.createBody("m.room.name", "", "{\"name\":\"kept name\"}"));
+        EventId topic = sender.apply(creator.createBody("m.room.topic", "", "{\"topic\":\"redacted topic\"}"));
+        var _ = sender.apply(creator.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + topic + "\"}"));
+        fixture.setMembership(0, 1, "invite");
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+
+        RoomGateway.RemoteInvite invite = fixture.getServer(1)
+                .getNode()
+                .getInvites(fixture.getUser(1).id())
+                .getFirst();
+        assertThat(invite.strippedState())
+                .extracting(body -> new String(body.content(), UTF_8))
+                .contains("{\"name\":\"kept name\"}")
+                .noneMatch(content -> content.contains("redacted topic"));
     }
 
     /** Each server regards the other as removed, so only the direct offers of the kicks connect them. */

@@ -141,6 +141,18 @@ class SendTest {
         bo.put(path, "{'users':{'@amal:a.test':0,'@bo:a.test':100}}").assertError(403, "M_FORBIDDEN");
     }
 
+    @Test
+    void requestThatWaitsForFederationHasNotParsedItsBody() {
+        server.gateway.sendReadiness = new CompletableFuture<>();
+        List<CompletableFuture<Reply>> replies = Stream.of("/send/m.room.message/t1", "/state/m.room.topic")
+                .map(path -> amal.startRequest("PUT", "/rooms/" + roomId + path, "{"))
+                .toList();
+        amal.get("/account/whoami").assertOk();
+        assertThat(replies).noneMatch(CompletableFuture::isDone);
+        ApiFixture.runOnLoop(() -> server.gateway.sendReadiness.complete(null));
+        replies.forEach(reply -> reply.join().assertError(400, "M_NOT_JSON"));
+    }
+
     private String getLastContent() {
         Room room = server.getRoom(roomId);
         return new String(room.getEvent(room.getLength() - 1).getBody().content(), UTF_8);

@@ -153,6 +153,19 @@ class UserDataTest {
                 .assertOk();
     }
 
+    @Test
+    void waitingSyncsOfAUserAreLimited() {
+        String path = "/sync?timeout=50000&since=" + getSyncToken(amal);
+        List<CompletableFuture<Reply>> polls = Stream.generate(() -> amal.startRequest("GET", path, ""))
+                .limit(128)
+                .toList();
+        amal.get(path).assertError(429, "M_LIMIT_EXCEEDED");
+        bo.get("/sync").assertOk();
+        bo.sendText(roomId, "hello").assertOk();
+        polls.forEach(poll -> poll.join().assertOk());
+        amal.get(path).assertOk();
+    }
+
     private Reply logInAgain() {
         ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "secret"))
                 .join();

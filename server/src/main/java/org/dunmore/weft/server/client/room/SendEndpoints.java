@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
@@ -45,20 +46,25 @@ public final class SendEndpoints {
     public void addRoutes() {
         routes.addAsync("PUT", "/rooms/{roomId}/send/{eventType}/{txnId}", (request, session) -> {
             String type = request.getPathParameter("eventType");
-            return sendMessage(request, session, "send/" + type, type, JsonFields.parseBody(request));
+            return sendMessage(request, session, "send/" + type, type, () -> JsonFields.parseBody(request));
         });
         routes.addAsync("PUT", "/rooms/{roomId}/redact/{eventId}/{txnId}", (request, session) -> {
             String targetId = request.getPathParameter("eventId");
-            JsonFields content = JsonFields.parseOptionalBody(request);
-            content.object().put("redacts", targetId);
-            return sendMessage(request, session, "redact/" + targetId, EventTypes.REDACTION, content);
+            return sendMessage(
+                    request,
+                    session,
+                    "redact/" + targetId,
+                    EventTypes.REDACTION,
+                    () -> new JsonFields(
+                            JsonFields.parseOptionalBody(request).object().put("redacts", targetId)));
         });
         routes.addAsyncWrite("PUT", "/rooms/{roomId}/state/{eventType}", this::sendState);
         routes.addAsyncWrite("PUT", "/rooms/{roomId}/state/{eventType}/{stateKey}", this::sendState);
     }
 
+    /** The body is parsed after the wait for the room, because a tree can take 50 times the bytes that HTTP limits. */
     private CompletableFuture<Response> sendMessage(
-            Request request, Session session, String endpoint, String type, JsonFields content) {
+            Request request, Session session, String endpoint, String type, Supplier<JsonFields> contentParser) {
         String transactionId = request.getPathParameter("txnId");
         if (JsonFields.requireMaxBytes("txnId", transactionId, Identifiers.MAX_BYTES)
                 .isEmpty()) {
@@ -72,6 +78,7 @@ public final class SendEndpoints {
                 return createResponse(room.getEvent(position));
             }
             routes.admitWrite(session);
+            JsonFields content = contentParser.get();
             if (type.equals(EventTypes.REDACTION)) {
                 requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
             }
@@ -96,12 +103,12 @@ public final class SendEndpoints {
         String sender = session.userId();
         String type = request.getPathParameter("eventType");
         String stateKey = Objects.requireNonNullElse(request.findPathParameter("stateKey"), "");
-        JsonFields content = JsonFields.parseBody(request);
         boolean isOwnJoin = type.equals(EventTypes.MEMBER)
                 && stateKey.equals(sender)
-                && content.getString("membership").equals(Membership.JOIN.getJsonValue());
+                && JsonFields.parseBody(request).getString("membership").equals(Membership.JOIN.getJsonValue());
         return (isOwnJoin ? memberships.prepareJoin(roomId, sender, List.of()) : rooms.prepareRoom(roomId))
                 .thenApply(room -> {
+                    JsonFields content = JsonFields.parseBody(request);
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Long-polling /sync: keeps requests that have nothing to report, and wakes those that a change concerns. */
 final class SyncEndpoint {
     private static final int MAX_TIMEOUT_MILLIS = 300_000;
+
+    /** More than a user has devices. Each request holds its parsed filter, which can take 200 KiB. */
+    private static final int MAX_POLLS_PER_USER = 128;
+
+    private static final long BUSY_RETRY_MILLIS = 1000;
 
     /** A request that is further behind than this many events waits with the bulk tasks. */
     private static final int MAX_LIVE_BACKLOG = RenderCache.CHUNK_LENGTH;
@@ -34,6 +41,7 @@ final class SyncEndpoint {
     // An empty set stays, one for each local user and room: a new one for each request would be promoted.
     private final Map<String, Set<Poll>> pollsByUser = new HashMap<>();
     private final Int2ObjectMap<Set<Poll>> pollsByRoomNumber = new Int2ObjectOpenHashMap<>();
+    private final Object2IntOpenHashMap<String> pollCountsByUser = new Object2IntOpenHashMap<>();
     private boolean membershipUpdateQueued;
 
     SyncEndpoint(TimelineServices services, EventLoop eventLoop, TimeSource time) {
@@ -44,6 +52,10 @@ final class SyncEndpoint {
 
     CompletableFuture<Response> getSync(Request request) {
         Viewer viewer = services.userData().authenticate(request);
+        if (pollCountsByUser.getInt(viewer.userId()) >= MAX_POLLS_PER_USER) {
+            throw MatrixException.limitExceeded(
+                    "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
+        }
         String since = request.findQueryParameter("since");
         Poll poll = new Poll(
                 request,
@@ -52,8 +64,9 @@ final class SyncEndpoint {
                 since == null || since.isEmpty() ? null : services.tokens().parseToken(since, viewer, "since"),
                 request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         request.setDisconnectListener(poll::close);
+        pollCountsByUser.addTo(viewer.userId(), 1);
         poll.wake();
-        return poll.response;
+        return poll.response.whenComplete((_, _) -> pollCountsByUser.addTo(viewer.userId(), -1));
     }
 
     void wakeUser(String userId) {
@@ -95,7 +108,6 @@ final class SyncEndpoint {
 
         private @Nullable Future<?> timer;
         private boolean registered;
-        private boolean closed;
 
         Poll(Request request, Viewer viewer, SyncOptions options, @Nullable SyncToken token, int timeoutMillis) {
             this.request = request;
@@ -115,8 +127,8 @@ final class SyncEndpoint {
         }
 
         void close() {
-            closed = true;
             unregister();
+            response.completeExceptionally(MatrixException.notFound("the client disconnected"));
         }
 
         private boolean isFarBehind() {
@@ -133,7 +145,7 @@ final class SyncEndpoint {
         }
 
         private void tryResponding() {
-            if (closed) {
+            if (response.isDone()) {
                 return;
             }
             try {
