@@ -85,7 +85,7 @@ final class EventLog {
         return requireNonNull(store.get(Table.LARGE_CONTENT.createKey(roomNumber, position)));
     }
 
-    void append(NewRow row, Branch branch, boolean cutPoint) {
+    void appendRow(NewRow row, Branch branch, boolean cutPoint) {
         byte[] content = row.event().body().content();
         if (content.length > RowWriter.MAX_INLINE_CONTENT_BYTES) {
             store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), content);

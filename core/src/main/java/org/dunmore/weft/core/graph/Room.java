@@ -211,7 +211,7 @@ public final class Room {
         int position = getLength();
         Event event = row.event();
         Branch branch = chains.assignBranch(row, position, log);
-        log.append(row, branch, cutPoint);
+        log.appendRow(row, branch, cutPoint);
         chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
         idIndex.add(event.id(), position);
         if (row.signature() != null) {

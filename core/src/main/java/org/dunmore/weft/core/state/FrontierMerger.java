@@ -80,7 +80,7 @@ final class FrontierMerger {
         uncachedInputs.forEach(input -> addPast(past, input));
         PersistentBitSet mergedPast = past.build();
         int[] elements = findMaximalElements(inputElements, mergedPast);
-        int merged = table.intern(elements, inputs);
+        int merged = table.internFrontier(elements, inputs);
         boolean isWide = elements.length > FrontierTable.MAX_LISTED_ELEMENTS;
         ancestries.put(merged, new Ancestry(mergedPast, isWide ? null : elements));
         if (isWide) {

@@ -96,7 +96,7 @@ final class FrontierTable {
     }
 
     /** Returns the ID of the frontier of {@code elements}, which are descending and result from {@code inputs}. */
-    int intern(int[] elements, IntArrayList inputs) {
+    int internFrontier(int[] elements, IntArrayList inputs) {
         if (elements.length == 1) {
             return getSingleton(elements[0]);
         }

@@ -9,7 +9,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 /** Tests whether one stored event is in the causal past of another, and caches what each search learned. */
 final class Ancestry {
     /**
-     * Most questions are settled this close to the descendant. Computing its whole causal past reads every concurrent
+     * Most queries are answered this close to the descendant. Computing its whole causal past reads every concurrent
      * event, which after a heal is a whole side of the split.
      */
     private static final int MAX_SEARCH_DISTANCE = 8192;
@@ -25,7 +25,7 @@ final class Ancestry {
         }
         Search search = openSearch(room, descendantPosition);
         while (!search.past.contains(event) && search.nextPosition >= event.getPosition()) {
-            search.advance(room);
+            search.visitNextEvent(room);
         }
         return search.past.contains(event);
     }
@@ -33,7 +33,7 @@ final class Ancestry {
     /** Returns a position below which every event is an ancestor of the event at {@code descendantPosition}. */
     int findFirstGapBound(Room room, int descendantPosition) {
         Search search = openSearch(room, descendantPosition);
-        search.complete(room);
+        search.completeSearch(room);
         return search.past.findFirstGapBound();
     }
 
@@ -63,10 +63,10 @@ final class Ancestry {
             citedDistances.set(0);
         }
 
-        void advance(Room room) {
+        void visitNextEvent(Room room) {
             int distance = descendantPosition - nextPosition;
             if (distance == MAX_SEARCH_DISTANCE) {
-                complete(room);
+                completeSearch(room);
                 return;
             }
             if (citedDistances.get(distance)) {
@@ -79,7 +79,7 @@ final class Ancestry {
             nextPosition--;
         }
 
-        void complete(Room room) {
+        void completeSearch(Room room) {
             if (nextPosition >= 0) {
                 past = EventSet.computeCausalPast(room, descendantPosition);
                 nextPosition = -1;

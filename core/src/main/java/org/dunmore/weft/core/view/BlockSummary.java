@@ -51,7 +51,7 @@ final class BlockSummary {
         }
     }
 
-    void recompute(OrderBlock block, Room room) {
+    void recomputeBounds(OrderBlock block, Room room) {
         minPosition = Integer.MAX_VALUE;
         maxPosition = -1;
         maxKey = MIN_KEY;

@@ -162,7 +162,7 @@ public final class HistoryOrder {
             }
         }
         BlockSummary summary = summariesByRank.get(rank);
-        block.insert(index, key);
+        block.insertKey(index, key);
         summary.addKey(key, room);
         markDirty(summary, block);
         setLocation(key.position(), summary);
@@ -173,8 +173,8 @@ public final class HistoryOrder {
         BlockSummary successorSummary = new BlockSummary(summariesById.size());
         successorSummary.nextId = summary.nextId;
         summary.nextId = successorSummary.id;
-        summary.recompute(block, room);
-        successorSummary.recompute(successor, room);
+        summary.recomputeBounds(block, room);
+        successorSummary.recomputeBounds(successor, room);
         summariesById.add(successorSummary);
         summariesByRank.add(summary.rank + 1, successorSummary);
         for (int rank = summary.rank + 1; rank < summariesByRank.size(); rank++) {
@@ -214,8 +214,8 @@ public final class HistoryOrder {
     }
 
     private void flushPages() {
-        blocks.flush(room.getNumber());
-        locations.flush(room.getNumber());
+        blocks.flushPages(room.getNumber());
+        locations.flushPages(room.getNumber());
         dirtySummaryIds.forEach(id -> store.put(
                 Table.ORDER_SUMMARIES.createKey(room.getNumber(), id),
                 summariesById.get(id).encode()));

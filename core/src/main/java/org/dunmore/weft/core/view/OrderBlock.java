@@ -54,7 +54,7 @@ final class OrderBlock {
         return index;
     }
 
-    void insert(int index, OrderKey key) {
+    void insertKey(int index, OrderKey key) {
         copyEntries(index, this, index + 1);
         positions[index] = key.position();
         idPrefixes[index] = key.idPrefix();

@@ -7,7 +7,7 @@ import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 
-/** Numbered mutable pages of every room in one table, behind a cache. Changes reach the store at {@link #flush}. */
+/** Numbered mutable pages of every room in one table, behind a cache. Changes reach the store at {@link #flushPages}. */
 final class PageTable<P> {
     private final KeyValueStore store;
     private final Table table;
@@ -57,7 +57,7 @@ final class PageTable<P> {
         return readCount + dirtyPages.size();
     }
 
-    void flush(int roomNumber) {
+    void flushPages(int roomNumber) {
         dirtyPages.forEach((pageNumber, page) -> {
             store.put(table.createKey(roomNumber, pageNumber), encoder.apply(page));
             cache.put(roomNumber, pageNumber, page);

@@ -56,7 +56,7 @@ class AuthorizationTest {
     @Test
     void allowsOnlyCreateSenderToJoinFirst() {
         TestRoom newRoom = new TestRoom();
-        newRoom.accept(createBody(CREATOR, EventTypes.CREATE, "", "{'additional_creators':['@second:home']}"));
+        newRoom.acceptEvent(createBody(CREATOR, EventTypes.CREATE, "", "{'additional_creators':['@second:home']}"));
         assertViolation(newRoom.findViolation(createMemberBody("@second:home", "@second:home", "join")), "invite");
         assertViolation(newRoom.findViolation(createMemberBody("@second:home", CREATOR, "join")), "another user");
         newRoom.setMembership(CREATOR, CREATOR, "join");
@@ -67,7 +67,7 @@ class AuthorizationTest {
     @Test
     void givesAdditionalCreatorsInfiniteLevel() {
         TestRoom newRoom = new TestRoom();
-        newRoom.accept(createBody(CREATOR, EventTypes.CREATE, "", "{'additional_creators':['@second:home']}"));
+        newRoom.acceptEvent(createBody(CREATOR, EventTypes.CREATE, "", "{'additional_creators':['@second:home']}"));
         newRoom.setMembership(CREATOR, CREATOR, "join");
         newRoom.setPowerLevels("{}");
         newRoom.commitAndReload();
@@ -82,7 +82,7 @@ class AuthorizationTest {
     @Test
     void keepsOtherServersOutOfUnfederatedRoom() {
         TestRoom newRoom = new TestRoom();
-        newRoom.accept(createBody(CREATOR, EventTypes.CREATE, "", "{'m.federate':false}"));
+        newRoom.acceptEvent(createBody(CREATOR, EventTypes.CREATE, "", "{'m.federate':false}"));
         newRoom.setMembership(CREATOR, CREATOR, "join");
         newRoom.setJoinRule("public");
         newRoom.commitAndReload();

@@ -91,20 +91,21 @@ class StateGraphPropertyTest {
     }
 
     private EventBody generateBody(ReferenceEvent parent) {
-        String sender = random.nextInt(5) == 0 ? CREATOR : choose(USERS);
-        String other = choose(USERS.subList(1, USERS.size()));
+        String sender = random.nextInt(5) == 0 ? CREATOR : chooseElement(USERS);
+        String other = chooseElement(USERS.subList(1, USERS.size()));
         return switch (random.nextInt(12)) {
-            case 0, 1 -> createMemberBody(other, other, choose(List.of("join", "join", "join", "leave", "knock")));
-            case 2, 3 -> createMemberBody(sender, other, choose(List.of("invite", "leave", "leave", "ban")));
+            case 0, 1 ->
+                createMemberBody(other, other, chooseElement(List.of("join", "join", "join", "leave", "knock")));
+            case 2, 3 -> createMemberBody(sender, other, chooseElement(List.of("invite", "leave", "leave", "ban")));
             case 4, 5, 6 -> createBody(sender, EventTypes.POWER_LEVELS, "", generateLevels(parent, other));
             case 7 ->
                 createBody(
                         sender,
                         EventTypes.JOIN_RULES,
                         "",
-                        "{'join_rule':'" + choose(List.of("public", "public", "invite", "knock")) + "'}");
-            case 8 -> createBody(sender, "m.room.topic", choose(List.of("", "x")), "{}");
-            case 9 -> createBody(sender, EventTypes.SEAL, choose(List.of("user:" + other, "server:east")), "{}");
+                        "{'join_rule':'" + chooseElement(List.of("public", "public", "invite", "knock")) + "'}");
+            case 8 -> createBody(sender, "m.room.topic", chooseElement(List.of("", "x")), "{}");
+            case 9 -> createBody(sender, EventTypes.SEAL, chooseElement(List.of("user:" + other, "server:east")), "{}");
             default -> createBody(sender, EventTypes.MESSAGE, null, "{}");
         };
     }
@@ -115,22 +116,24 @@ class StateGraphPropertyTest {
                 (current == null
                         ? Json.MAPPER.readTree("{\"users\":{\"@a:home\":100,\"@b:east\":50,\"@d:west\":50}}")
                         : current.content.deepCopy());
-        int level = choose(List.of(-1, 0, 0, 50, 50, 75, 100));
+        int level = chooseElement(List.of(-1, 0, 0, 50, 50, 75, 100));
         switch (random.nextInt(8)) {
             case 0 ->
                 content.put(
-                        choose(List.of("ban", "kick", "invite", "state_default", "users_default", "events_default")),
+                        chooseElement(
+                                List.of("ban", "kick", "invite", "state_default", "users_default", "events_default")),
                         level);
             case 1 ->
-                content.withObjectProperty("events").put(choose(List.of(EventTypes.MESSAGE, "m.room.topic")), level);
+                content.withObjectProperty("events")
+                        .put(chooseElement(List.of(EventTypes.MESSAGE, "m.room.topic")), level);
             case 2 -> content.withObjectProperty("users").remove(user);
-            case 3 -> content.remove(choose(List.of("events", "ban", "events_default")));
+            case 3 -> content.remove(chooseElement(List.of("events", "ban", "events_default")));
             default -> content.withObjectProperty("users").put(user, level);
         }
         return content.toString();
     }
 
-    private <T> T choose(List<T> options) {
+    private <T> T chooseElement(List<T> options) {
         return options.get(random.nextInt(options.size()));
     }
 
@@ -143,7 +146,7 @@ class StateGraphPropertyTest {
             Set<Set<ReferenceEvent>> committedFrontiers = new HashSet<>(frontierIds.keySet());
             List<ReferenceEvent> pack = new ArrayList<>();
             for (int size = 1 + random.nextInt(20); size > 0 && frontiersAfter.size() < history.size(); size--) {
-                pack.add(choose(history.stream()
+                pack.add(chooseElement(history.stream()
                         .filter(event -> !frontiersAfter.containsKey(event)
                                 && frontiersAfter.keySet().containsAll(event.parents))
                         .toList()));
@@ -175,7 +178,7 @@ class StateGraphPropertyTest {
         if (random.nextBoolean()) {
             assertState(graph.getState(frontier), expected.stateBefore);
         }
-        graph.getState(frontiersAfter.getOrDefault(choose(history), StateGraph.EMPTY_FRONTIER))
+        graph.getState(frontiersAfter.getOrDefault(chooseElement(history), StateGraph.EMPTY_FRONTIER))
                 .forEach(event -> assertThat(graph.includesEvent(frontier, event))
                         .isEqualTo(expected.ancestors.contains(history.get(event.position()))));
         frontiersAfter.put(

@@ -64,10 +64,10 @@ class StateGraphTest {
     @Test
     void ordersReplacementOfSealAfterSeal() {
         room.setPowerLevels("{'users':{'@mod:west':50}}");
-        int sealed = room.accept(createBody("@mod:west", EventTypes.SEAL, "server:east", "{}"));
-        int replaced = room.accept(createBody(CREATOR, EventTypes.SEAL, "server:east", "{}"));
+        int sealed = room.acceptEvent(createBody("@mod:west", EventTypes.SEAL, "server:east", "{}"));
+        int replaced = room.acceptEvent(createBody(CREATOR, EventTypes.SEAL, "server:east", "{}"));
         room.frontier = sealed;
-        room.merge(replaced, room.setJoinRule("invite"));
+        room.mergeBranches(replaced, room.setJoinRule("invite"));
         assertThat(room.graph
                         .getStateEvent(room.frontier, EventTypes.SEAL, "server:east")
                         .sender())
@@ -80,7 +80,7 @@ class StateGraphTest {
             int base = room.frontier;
             int left = room.setPowerLevels("{'ban':" + i + "}");
             room.frontier = base;
-            room.merge(left, addProfileChange());
+            room.mergeBranches(left, addProfileChange());
         }
         byte[] digest = room.getState().computeDigest();
         room.commitAndReload();
@@ -95,7 +95,7 @@ class StateGraphTest {
         for (int start = 0; start < FORK_COUNT; start += Event.MAX_PARENTS) {
             int[] inputs = Arrays.copyOfRange(forks, start, start + Event.MAX_PARENTS + 1);
             inputs[Event.MAX_PARENTS] = room.frontier;
-            room.merge(inputs);
+            room.mergeBranches(inputs);
         }
         int wide = room.frontier;
         assertThat(room.getState().get(EventTypes.MEMBER, ATTACKER).timestamp()).isGreaterThan(FORK_COUNT);
@@ -103,14 +103,14 @@ class StateGraphTest {
 
         room.commitAndReload();
         int[] secondForks = createForks(Collections.nCopies(FORK_COUNT, wide));
-        assertThat(room.merge(wide, forks[0], secondForks[0])).isEqualTo(secondForks[0]);
+        assertThat(room.mergeBranches(wide, forks[0], secondForks[0])).isEqualTo(secondForks[0]);
         assertWorkAndSpacePerEvent(2 * FORK_COUNT);
     }
 
     @Test
     void storesGrowingFrontiersInLinearSpace() {
         for (int fork : createForks(Collections.nCopies(FORK_COUNT / 4, room.frontier))) {
-            room.merge(room.frontier, fork);
+            room.mergeBranches(room.frontier, fork);
         }
         assertWorkAndSpacePerEvent(FORK_COUNT / 4);
     }
@@ -124,7 +124,7 @@ class StateGraphTest {
         Collections.shuffle(bases, new Random(1));
         int[] forks = createForks(bases);
         for (int i = 1; i < FORK_COUNT; i++) {
-            assertThat(room.merge(forks[i], bases.get(i))).isEqualTo(forks[i]);
+            assertThat(room.mergeBranches(forks[i], bases.get(i))).isEqualTo(forks[i]);
         }
         assertWorkAndSpacePerEvent(2 * FORK_COUNT);
     }
@@ -135,14 +135,15 @@ class StateGraphTest {
         int[] wideFrontiers = new int[3];
         for (int i = 0; i < wideFrontiers.length; i++) {
             // One event that covers a third of the forks, and the next third uncovered.
-            room.merge(Arrays.copyOfRange(forks, 200 * i, 200 * i + 200));
+            room.mergeBranches(Arrays.copyOfRange(forks, 200 * i, 200 * i + 200));
             int covering = addProfileChange();
             int nextStart = 200 * ((i + 1) % 3);
-            wideFrontiers[i] = room.merge(covering, room.merge(Arrays.copyOfRange(forks, nextStart, nextStart + 200)));
+            wideFrontiers[i] = room.mergeBranches(
+                    covering, room.mergeBranches(Arrays.copyOfRange(forks, nextStart, nextStart + 200)));
         }
-        int expected = room.merge(wideFrontiers.clone());
+        int expected = room.mergeBranches(wideFrontiers.clone());
         room.commitAndReload();
-        assertThat(room.merge(wideFrontiers)).isEqualTo(expected);
+        assertThat(room.mergeBranches(wideFrontiers)).isEqualTo(expected);
         assertThat(FrontierTable.isSingleton(expected)).isFalse();
     }
 

@@ -19,7 +19,7 @@ final class TestRoom {
     /** Returns a public room that {@link #CREATOR} and {@code members} have joined, without power levels. */
     static TestRoom createPublicRoom(String... members) {
         TestRoom room = new TestRoom();
-        room.accept(TestEvents.createBody(CREATOR, EventTypes.CREATE, "", "{}"));
+        room.acceptEvent(TestEvents.createBody(CREATOR, EventTypes.CREATE, "", "{}"));
         room.setMembership(CREATOR, CREATOR, "join");
         room.setJoinRule("public");
         for (String member : members) {
@@ -33,7 +33,7 @@ final class TestRoom {
     }
 
     /** Requires that {@code body} is authorized, adds it if it is a state event, and returns the new frontier. */
-    int accept(EventBody body) {
+    int acceptEvent(EventBody body) {
         Event event = createEvent(body);
         assertThat(graph.findViolation(frontier, event)).isNull();
         if (body.isState()) {
@@ -43,18 +43,18 @@ final class TestRoom {
     }
 
     int setMembership(String sender, String target, String membership) {
-        return accept(TestEvents.createMemberBody(sender, target, membership));
+        return acceptEvent(TestEvents.createMemberBody(sender, target, membership));
     }
 
     int setJoinRule(String rule) {
-        return accept(TestEvents.createBody(CREATOR, EventTypes.JOIN_RULES, "", "{'join_rule':'" + rule + "'}"));
+        return acceptEvent(TestEvents.createBody(CREATOR, EventTypes.JOIN_RULES, "", "{'join_rule':'" + rule + "'}"));
     }
 
     int setPowerLevels(String content) {
-        return accept(TestEvents.createBody(CREATOR, EventTypes.POWER_LEVELS, "", content));
+        return acceptEvent(TestEvents.createBody(CREATOR, EventTypes.POWER_LEVELS, "", content));
     }
 
-    int merge(int... frontiers) {
+    int mergeBranches(int... frontiers) {
         frontier = graph.mergeFrontiers(frontiers, frontiers.length);
         return frontier;
     }

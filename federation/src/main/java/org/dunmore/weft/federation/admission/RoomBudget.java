@@ -43,7 +43,7 @@ public final class RoomBudget {
     public void recordFault(long now, String cause) {
         faults.recordFailure(now);
         progressCreditBytes = 0;
-        suspend(faults.getEndMillis(), cause);
+        suspendPeer(faults.getEndMillis(), cause);
     }
 
     /** Counts forks that the peer delivered in its own chain. Beyond the free ones, each doubles the delay. */
@@ -52,7 +52,7 @@ public final class RoomBudget {
         lastOwnForkMillis = now;
         if (ownForkCount > FREE_OWN_FORKS) {
             long delay = Math.min(MAX_FORK_DELAY_MILLIS, 500L << Math.min(ownForkCount - FREE_OWN_FORKS, 20));
-            suspend(now + delay, "delivered " + ownForkCount + " forks of its own chain");
+            suspendPeer(now + delay, "delivered " + ownForkCount + " forks of its own chain");
         }
     }
 
@@ -64,7 +64,7 @@ public final class RoomBudget {
         }
         forkTipCount += count;
         if (forkTipCount >= FORK_TIPS_PER_INTERVAL) {
-            suspend(mergeIntervalEnd, "delivered " + forkTipCount + " uncited fork tips in one merge interval");
+            suspendPeer(mergeIntervalEnd, "delivered " + forkTipCount + " uncited fork tips in one merge interval");
         }
     }
 
@@ -99,7 +99,7 @@ public final class RoomBudget {
         return servedCount > 2L * roomLength;
     }
 
-    private void suspend(long endMillis, String cause) {
+    private void suspendPeer(long endMillis, String cause) {
         suspendedUntil = Math.max(suspendedUntil, endMillis);
         evidence = cause;
     }

@@ -22,17 +22,17 @@ public final class TokenBucket {
     }
 
     public void spend(long now, double count) {
-        refill(now);
+        refillTokens(now);
         tokens -= count;
     }
 
     /** Returns the earliest time, {@code now} or later, at which the bucket holds a token. */
     public long getAvailableMillis(long now) {
-        refill(now);
+        refillTokens(now);
         return tokens >= 1 ? now : now + (long) Math.ceil((1 - tokens) / tokensPerMillisecond);
     }
 
-    private void refill(long now) {
+    private void refillTokens(long now) {
         tokens = Math.min(capacity, tokens + (now - updatedMillis) * tokensPerMillisecond);
         updatedMillis = now;
     }
