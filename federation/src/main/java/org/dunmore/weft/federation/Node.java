@@ -17,6 +17,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.federation.fanout.DirectorySweep;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.gateway.DirectOffers;
@@ -95,7 +96,8 @@ public final class Node implements Protocol, RoomGateway {
         outbox = new MembershipOutbox(context, peers);
         directOffers = new DirectOffers(context, peers);
         peers.start();
-        new MemberAudit(context, peers, replicator).start();
+        DirectorySweep.startIfNeeded(context, peers);
+        new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
     }
 
@@ -151,6 +153,11 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public void onFrame(long connectionId, byte[] frame) {
         peers.handleFrame(connectionId, frame);
+    }
+
+    @Override
+    public void onPartialFrame(long connectionId) {
+        peers.handlePartialFrame(connectionId);
     }
 
     @Override
@@ -250,7 +257,7 @@ public final class Node implements Protocol, RoomGateway {
                 : new RoomStatus(
                         List.copyOf(replica.getRoom().getServers().getJoinedServers()),
                         replica.getDissemination().getUnreachableMembers(),
-                        replica.getPendingEventCount());
+                        Math.max(replica.getPendingEventCount(), replica.getBacklogCount(null)));
     }
 
     @Override

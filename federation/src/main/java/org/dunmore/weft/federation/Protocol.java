@@ -25,6 +25,9 @@ public interface Protocol {
 
     void onFrame(long connectionId, byte[] frame);
 
+    /** Reports bytes that do not complete a frame. On a slow link a frame may take longer than the response timeout. */
+    void onPartialFrame(long connectionId);
+
     /** Reports that the socket took a frame of {@code frameBytes}, length prefix excluded. */
     void onWritten(long connectionId, int frameBytes);
 

@@ -28,7 +28,7 @@ final class BridgeFinder {
     private final Dialer dialer;
     private final RoomReplica replica;
     private final PresenceMap presence;
-    private final int jitterMillis;
+    private final double jitter;
     private @Nullable Peer bridge;
     private long bridgeEndMillis;
 
@@ -37,7 +37,7 @@ final class BridgeFinder {
         this.dialer = dialer;
         this.replica = replica;
         this.presence = presence;
-        jitterMillis = scheduler.drawRandom((int) NEAR_HOLD_OFF_MILLIS);
+        jitter = scheduler.drawRandom(1000) / 1000.0;
     }
 
     @Nullable
@@ -66,10 +66,15 @@ final class BridgeFinder {
             bridge = reachable.isEmpty() ? null : reachable.get(scheduler.drawRandom(reachable.size()));
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isFar() ? 4 : 1);
         }
-        if (bridge != null) {
+        if (bridge != null && (bridge.isConnected() || !isGapArriving(now))) {
             dialer.demand(bridge, Dialer.Demand.CONNECT);
         }
         return presence.getAbsences().isEmpty() ? probeStaleFailures(now) : now + POLL_MILLIS;
+    }
+
+    /** Returns whether another server has found a source for this side, whose gap should cross the link alone. */
+    private boolean isGapArriving(long now) {
+        return now - replica.getLastBulkMillis() < BRIDGE_MILLIS;
     }
 
     private long probeStaleFailures(long now) {
@@ -84,14 +89,13 @@ final class BridgeFinder {
                 .toList();
         // All servers of a side probe all of the other side, which must not compete with a gap for the healed link.
         if (!failed.isEmpty() && now - replica.getLastBulkMillisOfAnyRoom() >= STALE_FAILURE_MILLIS) {
-            failed.forEach(member -> dialer.demand(member, Dialer.Demand.PROBE));
+            failed.forEach(member -> dialer.demand(member, Dialer.Demand.RECHECK));
         }
         return failed.isEmpty() ? Scheduler.NEVER : now + Dialer.LEASE_MILLIS;
     }
 
     private long getHoldOffMillis(Peer member) {
-        return member.isFar()
-                ? FAR_HOLD_OFF_MILLIS + 8L * member.getRoundTripMillis() + 2L * jitterMillis
-                : NEAR_HOLD_OFF_MILLIS + jitterMillis;
+        return (member.isFar() ? FAR_HOLD_OFF_MILLIS + 8L * member.getRoundTripMillis() : NEAR_HOLD_OFF_MILLIS)
+                + presence.getTurnMillis(member, jitter);
     }
 }

@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.fanout;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +17,12 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
  * Connects to one more server now and then, in rotation. Two connected members announce their tips to each other, so in
- * time this finds a gap even if every neighbor lies. It also lets servers deliver invites to one behind NAT.
+ * time this finds a gap even if every neighbor is hostile. It also lets servers deliver invites to one behind NAT.
  */
 public final class MemberAudit {
     // A handshake is about 3,000 bytes: 0.2 kbit/s while idle.
     private static final long ACTIVE_INTERVAL_MILLIS = 6000;
-    private static final long SWEEP_INTERVAL_MILLIS = 500;
+
     private static final long IDLE_INTERVAL_MILLIS = 120_000;
     private static final long METERED_ACTIVE_INTERVAL_MILLIS = 12_000;
     private static final long METERED_IDLE_INTERVAL_MILLIS = 900_000;
@@ -35,7 +34,7 @@ public final class MemberAudit {
     private final PeerManager peers;
     private final Replicator replicator;
     private final Map<Peer, Long> auditedMillis = new HashMap<>();
-    private final Set<Peer> sweptPeers = new HashSet<>();
+
     private long lastAuditMillis;
     private long lastIdleAuditMillis;
 
@@ -47,41 +46,7 @@ public final class MemberAudit {
         lastIdleAuditMillis = lastAuditMillis;
     }
 
-    public void start() {
-        if (context.settings().addresses().isEmpty() && replicator.getReplicas().isEmpty()) {
-            sweepDirectory();
-        }
-        scheduleAudit();
-    }
-
-    /**
-     * Nobody can dial a server behind NAT to return its rooms, so with an empty disk it connects to every server once.
-     * A server that does not answer is retried within the budget for probes.
-     */
-    private void sweepDirectory() {
-        long now = context.scheduler().getNow();
-        peers.getConnections().forEach(connection -> sweptPeers.add(connection.getPeer()));
-        List<Peer> remaining = peers.getDirectory().getPeers().stream()
-                .filter(peer ->
-                        !sweptPeers.contains(peer) && !peer.getAddresses().isEmpty())
-                .toList();
-        remaining.stream()
-                .filter(auditedMillis::containsKey)
-                .forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.LAZY_CONNECT));
-        remaining.stream()
-                .filter(peer -> !auditedMillis.containsKey(peer))
-                .findFirst()
-                .ifPresent(peer -> {
-                    auditedMillis.put(peer, now);
-                    peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
-                });
-        if (!remaining.isEmpty()
-                || sweptPeers.size() <= context.settings().seeds().size()) {
-            context.scheduler().schedule(now + SWEEP_INTERVAL_MILLIS, this::sweepDirectory);
-        }
-    }
-
-    private void scheduleAudit() {
+    public void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
         scheduler.schedule(
                 scheduler.getNow() + ACTIVE_INTERVAL_MILLIS / 2 + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
@@ -92,10 +57,10 @@ public final class MemberAudit {
     }
 
     private void auditNextPeer(long now) {
-        boolean natted = context.settings().addresses().isEmpty();
+        boolean behindNat = context.settings().addresses().isEmpty();
         boolean metered = context.settings().metered();
         boolean active = now - replicator.getLastAppendMillis() < ACTIVE_MILLIS;
-        long idleInterval = metered ? METERED_IDLE_INTERVAL_MILLIS : natted ? 0 : IDLE_INTERVAL_MILLIS;
+        long idleInterval = metered ? METERED_IDLE_INTERVAL_MILLIS : behindNat ? 0 : IDLE_INTERVAL_MILLIS;
         boolean idleAuditDue = now - lastIdleAuditMillis >= idleInterval;
         boolean activeAuditDue = active && (!metered || now - lastAuditMillis >= METERED_ACTIVE_INTERVAL_MILLIS);
         if ((!idleAuditDue && !activeAuditDue) || now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
@@ -104,7 +69,7 @@ public final class MemberAudit {
         lastAuditMillis = now;
         lastIdleAuditMillis = idleAuditDue || !metered ? now : lastIdleAuditMillis;
         boolean smallRoomsOnly = metered && !idleAuditDue;
-        // Members of small rooms come first: there, a few liars can be all of a server's neighbors.
+        // Members of small rooms come first: there, a few hostile servers can be all of a server's neighbors.
         Set<Peer> members = replicator.getReplicas().stream()
                 .filter(RoomReplica::isJoined)
                 .map(RoomReplica::getMembers)
@@ -112,8 +77,12 @@ public final class MemberAudit {
                 .sorted(Comparator.comparingInt(List::size))
                 .flatMap(List::stream)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        if (natted && !smallRoomsOnly) {
+        if (behindNat && !smallRoomsOnly) {
             members.addAll(peers.getDirectory().getPeers());
+            // No room probes a server that is not its member, and that server cannot dial this one.
+            peers.getDirectory().getPeers().stream()
+                    .filter(peer -> peer.isUnreachable() && !peer.getAddresses().isEmpty())
+                    .forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.PROBE));
         }
         members.stream()
                 .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && (!peer.isMetered() || smallRoomsOnly))

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Which members a room's tree reaches. Each eager link reports the members on its far side; reports are only hints. */
 final class PresenceMap {
     private static final long SEND_INTERVAL_MILLIS = 100;
+    private static final long TURN_MILLIS = 700;
 
     /** Since when a member has been out of the tree, by both clocks. */
     record Absence(long sinceMillis, long sinceWallMillis) {}
@@ -38,6 +39,17 @@ final class PresenceMap {
 
     long getLastChangeMillis() {
         return lastChangeMillis;
+    }
+
+    /**
+     * Returns how long to wait before repairing a gap from the absent {@code member}, for a random {@code fraction}. Every
+     * present server may be about to do the same. The expected number of those that have started doubles with each turn,
+     * so one starts at once if many can, and the only one that can waits a few turns.
+     */
+    long getTurnMillis(Peer member, double fraction) {
+        int presentCount = members.size() + 1 - absences.size();
+        double turnCount = StrictMath.log1p(fraction * presentCount) / StrictMath.log(2);
+        return (long) (turnCount * (TURN_MILLIS + 4L * member.getRoundTripMillis()));
     }
 
     /** Passes on changed reports, and returns when to call again. */

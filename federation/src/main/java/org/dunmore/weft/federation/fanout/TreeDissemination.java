@@ -42,6 +42,9 @@ public final class TreeDissemination implements Dissemination {
     /** In a larger room, a hostile link across a split would cost so much that lazy links follow a heal at once. */
     static final int LARGE_ROOM_SIZE = 16;
 
+    private static final int LARGE_FEDERATION_SIZE = 64;
+    private static final long RECOVERY_MILLIS = 15_000;
+
     private final NodeContext context;
     private final Directory directory;
     private final Dialer dialer;
@@ -49,6 +52,7 @@ public final class TreeDissemination implements Dissemination {
     private final Peer self;
     private final PresenceMap presence;
     private final BridgeFinder bridgeFinder;
+    private final LinkTiming timing;
     private List<Peer> rankedMembers = List.of();
     private int rankedDirectoryVersion = -1;
     private List<Peer> candidates = List.of();
@@ -69,6 +73,7 @@ public final class TreeDissemination implements Dissemination {
         self = directory.getPeer(context.getServerName());
         presence = new PresenceMap(context.scheduler(), replica, self);
         bridgeFinder = new BridgeFinder(context.scheduler(), dialer, replica, presence);
+        timing = new LinkTiming(replica, presence, context.settings().metered());
     }
 
     @Override
@@ -83,7 +88,8 @@ public final class TreeDissemination implements Dissemination {
             rankedDirectoryVersion = directory.getVersion();
             candidates = MemberRanking.getParentCandidates(replica.getRoom().getId(), self, rankedMembers);
         }
-        List<Peer> neighbors = selectNeighbors();
+        timing.countMembers();
+        List<Peer> neighbors = selectNeighbors(now);
         updateParent(neighbors, now);
         long nextMillis = bridgeFinder.update(now);
         setLinkModes(neighbors, now);
@@ -102,30 +108,12 @@ public final class TreeDissemination implements Dissemination {
 
     @Override
     public long getAnnounceIntervalMillis(RoomLink link) {
-        boolean far = hasLongRoundTrip(link.getPeer());
-        boolean metered = context.settings().metered() || link.getPeer().isMetered();
-        return switch (link.getMode()) {
-            case LAZY -> metered ? 15_000 : far ? 5000 : 1000;
-            case EAGER, NONE -> far ? 25_000 : 15_000;
-        };
+        return timing.getAnnounceIntervalMillis(link);
     }
 
     @Override
     public long getRepairDelayMillis(RoomLink link) {
-        // Lazy links are few, and go first. Any other connection between two members is the last resort.
-        long delay = (hasLongRoundTrip(link.getPeer()) ? 3000 : 1200)
-                + 6L * link.getPeer().getRoundTripMillis();
-        return link.getMode() == LinkMode.NONE ? 5 * delay / 2 : delay;
-    }
-
-    @Override
-    public long getRepairSpreadMillis(RoomLink link) {
-        // The connections over a slow link grow with the square of the room, and a pause in a transfer alarms them all.
-        Peer peer = link.getPeer();
-        boolean lastResort = link.getMode() == LinkMode.NONE
-                && !peer.hasShortRoundTrip()
-                && !presence.getAbsences().containsKey(peer);
-        return lastResort ? 100L * rankedMembers.size() * rankedMembers.size() : 0;
+        return timing.getRepairDelayMillis(link);
     }
 
     @Override
@@ -139,13 +127,8 @@ public final class TreeDissemination implements Dissemination {
         return unreachable;
     }
 
-    /** Over a short round trip, a second source wastes little even if it is in another site. */
-    private static boolean hasLongRoundTrip(Peer peer) {
-        return peer.isFar() && !peer.hasShortRoundTrip();
-    }
-
     /** Returns the nearest usable candidates in order of preference, and probes those that could be better. */
-    private List<Peer> selectNeighbors() {
+    private List<Peer> selectNeighbors(long now) {
         List<Peer> usable = new ArrayList<>();
         List<Peer> failed = new ArrayList<>();
         int nearCount = 0;
@@ -167,20 +150,23 @@ public final class TreeDissemination implements Dissemination {
         distancesPending = probeCount > 0;
         if (usable.isEmpty()) {
             // Nearly every server tops some small room.
-            boolean few = rankedMembers.size() >= LARGE_ROOM_SIZE
-                    || directory.getPeers().size() <= LARGE_ROOM_SIZE;
-            failed.forEach(
-                    candidate -> dialer.demand(candidate, few ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE));
+            for (Peer candidate : failed) {
+                boolean fast = rankedMembers.size() >= LARGE_ROOM_SIZE
+                        || (directory.getPeers().size() <= LARGE_ROOM_SIZE && !candidate.hasLongRoundTrip());
+                dialer.demand(candidate, fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE);
+            }
         } else if (nearCount < NEIGHBOR_COUNT) {
             // The top server of a site must find a near candidate before a gap starts to cross from a far one.
             for (Peer candidate : failed) {
                 boolean urgent = nearCount == 0
                         && candidate.getDistanceClass() == 0
                         && !context.settings().metered();
-                dialer.demand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PROBE);
+                dialer.demand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.RECHECK);
             }
         }
-        usable.sort(Comparator.comparingInt(Peer::getDistanceClass));
+        // After a heal, working links are not exchanged for new ones across the link until its gaps have crossed.
+        usable.sort(Comparator.comparingInt(Peer::getDistanceClass)
+                .thenComparing(peer -> !peer.isConnected() && isRecentlyRecovered(peer, now)));
         return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
     }
 
@@ -195,11 +181,11 @@ public final class TreeDissemination implements Dissemination {
                 && neighbors.getFirst().isConnected()
                 && now - replica.getLink(neighbors.getFirst()).getBudget().getSuspendedUntil() > PROBATION_MILLIS) {
             Peer preferred = neighbors.getFirst();
-            boolean quiet = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
+            boolean idle = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                     && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
             if ((parent.isFar() && !preferred.isFar())
-                    || (quiet && !preferred.isFar())
-                    || (quiet && preferred.getDistanceClass() < parent.getDistanceClass())) {
+                    || (idle && !preferred.isFar())
+                    || (idle && preferred.getDistanceClass() < parent.getDistanceClass())) {
                 setParent(preferred, now);
             }
         }
@@ -242,11 +228,11 @@ public final class TreeDissemination implements Dissemination {
         for (Peer neighbor : neighbors) {
             if (parent != null && mayConnectLazily(neighbor, now)) {
                 // The budget for far handshakes would leave most rooms without a check of their far parent for minutes.
-                boolean prompt = neighbor.isFar()
+                boolean unrationed = neighbor.isFar()
                         && neighbor.hasShortRoundTrip()
                         && !neighbor.isMetered()
                         && !context.settings().metered();
-                dialer.demand(neighbor, prompt ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+                dialer.demand(neighbor, unrationed ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
             }
         }
         for (RoomLink link : replica.getLinks()) {
@@ -260,10 +246,18 @@ public final class TreeDissemination implements Dissemination {
         }
     }
 
+    private static boolean isRecentlyRecovered(Peer peer, long now) {
+        return now - peer.getRecoveredMillis() < RECOVERY_MILLIS;
+    }
+
     private boolean mayConnectLazily(Peer neighbor, long now) {
-        if (!hasLongRoundTrip(neighbor)) {
-            return true;
+        if (!neighbor.hasLongRoundTrip()) {
+            // The thousands of small rooms of a large federation would triple the handshakes of a heal.
+            return rankedMembers.size() >= LARGE_ROOM_SIZE
+                    || directory.getPeers().size() <= LARGE_FEDERATION_SIZE
+                    || !isRecentlyRecovered(neighbor, now);
         }
+
         return ((rankedMembers.size() >= LARGE_ROOM_SIZE && !context.settings().metered())
                 || now - Math.max(neighbor.getReachableSinceMillis(), replica.getLastBulkMillisOfAnyRoom())
                         > SETTLE_MILLIS);

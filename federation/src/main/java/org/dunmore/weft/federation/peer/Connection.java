@@ -23,16 +23,17 @@ public final class Connection {
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
-    /** The peer's requests wait while this much is unsent; the connection closes at eight times as much. */
+    /** The peer's requests wait while this much is unsent. */
     private static final int MAX_UNSENT_BYTES = 1 << 20;
+
+    private static final int CLOSE_UNSENT_BYTES = 8 << 20;
 
     /** What the heap spends on a queued message beyond its frame. */
     private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 128;
 
-    private static final int MIN_WRITE_WINDOW_BYTES = PackChunk.MAX_BYTES;
+    private static final int MIN_WRITE_WINDOW_BYTES = PackChunk.MIN_BYTES;
     private static final int MAX_WRITE_WINDOW_BYTES = 256 * 1024;
-    private static final long ACKNOWLEDGE_DELAY_MILLIS = 700;
-    private static final long RESPONSE_TIMEOUT_MILLIS = 2500;
+
     private static final long WRITE_TIMEOUT_MILLIS = 60_000;
     private static final long STALL_MILLIS = 400;
 
@@ -54,6 +55,7 @@ public final class Connection {
     private final Peer peer;
     private final PeerManager manager;
     private final Scheduler scheduler;
+    private final ResponseTimeout responseTimeout;
     private final Alarm livenessAlarm;
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
@@ -65,6 +67,8 @@ public final class Connection {
     private int queuedBytes;
     private int unsentBytes;
     private long lastWrittenMillis;
+    private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
+    private long requestMillis;
     private long responseDeadline = Scheduler.NEVER;
     private long acknowledgeDeadline = Scheduler.NEVER;
     private double recentWrittenBytes;
@@ -85,6 +89,7 @@ public final class Connection {
         openedMillis = scheduler.getNow();
         lastHeardMillis = openedMillis;
         lastUsedMillis = openedMillis;
+        responseTimeout = new ResponseTimeout(peer, openedMillis);
         livenessAlarm = new Alarm(scheduler, this::checkLiveness);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }
@@ -105,19 +110,26 @@ public final class Connection {
         return openedMillis;
     }
 
+    /** Returns when bytes last arrived that did not complete a frame. */
+    public long getLastPartialFrameMillis() {
+        return lastPartialFrameMillis;
+    }
+
+    /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
+    public long getCongestionMillis() {
+        return responseTimeout.getSlackMillis(scheduler.getNow());
+    }
+
     /** Keeps the connection from being closed as idle. */
     public void markUsed() {
         lastUsedMillis = scheduler.getNow();
     }
 
     public void send(Message message) {
-        sendFrame(MessageCodec.encode(message), !(message instanceof Pong));
-    }
-
-    private void sendFrame(byte[] frame, boolean expectsResponse) {
         if (!open) {
             return;
         }
+        byte[] frame = MessageCodec.encode(message);
         long now = scheduler.getNow();
         if (unsentBytes == 0) {
             recordWritten(now, 0);
@@ -125,18 +137,20 @@ public final class Connection {
         unsentBytes += frame.length;
         scheduler.emit(new Effect.Send(id, frame));
         acknowledgeDeadline = Scheduler.NEVER;
-        if (expectsResponse && responseDeadline == Scheduler.NEVER) {
-            responseDeadline = now + getResponseTimeout();
+        if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
+            requestMillis = now;
+            responseDeadline = now + responseTimeout.getMillis(now);
             livenessAlarm.wakeAt(responseDeadline);
         }
-        if (unsentBytes > 8 * MAX_UNSENT_BYTES) {
+        if (unsentBytes > CLOSE_UNSENT_BYTES) {
             livenessAlarm.wakeNow();
         }
     }
 
-    /** Sends a ping if the peer has been silent for {@code silenceMillis} and owes no response. */
+    /** Sends a ping if the peer has been silent for {@code silenceMillis}, or longer if congested, and owes no response. */
     public void checkAlive(long silenceMillis) {
-        if (responseDeadline == Scheduler.NEVER && scheduler.getNow() - lastHeardMillis >= silenceMillis) {
+        if (responseDeadline == Scheduler.NEVER
+                && scheduler.getNow() - lastHeardMillis >= silenceMillis + getCongestionMillis()) {
             send(new Ping());
         }
     }
@@ -144,6 +158,11 @@ public final class Connection {
     /** Returns the bytes that the socket took in about the last second. */
     public int getWriteRate() {
         return (int) recentWrittenBytes;
+    }
+
+    /** Returns the size of the next chunk of a large pack. A live event may wait behind one. */
+    public int getChunkBytes() {
+        return Math.clamp(getWriteWindowBytes() / 2, PackChunk.MIN_BYTES, PackChunk.MAX_BYTES);
     }
 
     public void scheduleInbound(Lane lane) {
@@ -162,10 +181,6 @@ public final class Connection {
             chunkingLane = lane;
         }
         return lane.equals(chunkingLane);
-    }
-
-    public boolean isChunking() {
-        return chunkingLane != null;
     }
 
     public void finishChunking(Lane lane) {
@@ -211,15 +226,20 @@ public final class Connection {
         manager.closeConnection(this, true, cause);
     }
 
-    void recordReceived(Message message) {
-        lastHeardMillis = scheduler.getNow();
-        responseDeadline = Scheduler.NEVER;
+    void recordReceived(Message message, int frameBytes) {
+        responseTimeout.recordFrame(frameBytes);
+        recordHeard();
         if (message instanceof Ping && unsentBytes < MAX_UNSENT_BYTES) {
             send(new Pong());
-        } else if (!(message instanceof Pong) && acknowledgeDeadline == Scheduler.NEVER) {
-            acknowledgeDeadline = lastHeardMillis + ACKNOWLEDGE_DELAY_MILLIS;
-            livenessAlarm.wakeAt(acknowledgeDeadline);
+        } else if (!(message instanceof Pong)) {
+            scheduleAcknowledgement();
         }
+    }
+
+    void recordPartialFrame() {
+        recordHeard();
+        lastPartialFrameMillis = lastHeardMillis;
+        scheduleAcknowledgement();
     }
 
     void enqueueMessage(Message message, int frameBytes) {
@@ -251,8 +271,26 @@ public final class Connection {
         lastWrittenMillis = now;
     }
 
-    private long getResponseTimeout() {
-        return RESPONSE_TIMEOUT_MILLIS + 4L * peer.getRoundTripMillis();
+    /** A quarter of a second of data keeps the link full, and bounds the wait of live events behind a gap. */
+    private int getWriteWindowBytes() {
+        return peer.hasShortRoundTrip()
+                ? MAX_WRITE_WINDOW_BYTES
+                : Math.clamp(getWriteRate() / 4, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES);
+    }
+
+    private void recordHeard() {
+        lastHeardMillis = scheduler.getNow();
+        if (responseDeadline != Scheduler.NEVER) {
+            responseTimeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
+            responseDeadline = Scheduler.NEVER;
+        }
+    }
+
+    private void scheduleAcknowledgement() {
+        if (acknowledgeDeadline == Scheduler.NEVER) {
+            acknowledgeDeadline = scheduler.getNow() + ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS;
+            livenessAlarm.wakeAt(acknowledgeDeadline);
+        }
     }
 
     private void checkLiveness() {
@@ -265,19 +303,19 @@ public final class Connection {
             responseDeadline = now + 2 * STALL_MILLIS;
         }
         if (reading && now >= responseDeadline) {
-            manager.closeConnection(this, true, "no response in " + getResponseTimeout() + " ms");
+            manager.closeConnection(this, true, "no response in " + (now - requestMillis) + " ms");
             return;
         }
-        if (unsentBytes > 8 * MAX_UNSENT_BYTES || (unsentBytes > 0 && now - lastWrittenMillis > WRITE_TIMEOUT_MILLIS)) {
+        if (unsentBytes > CLOSE_UNSENT_BYTES || (unsentBytes > 0 && now - lastWrittenMillis > WRITE_TIMEOUT_MILLIS)) {
             manager.closeConnection(this, true, "peer does not read");
             return;
         }
         if (now >= acknowledgeDeadline) {
             send(new Pong());
         }
-        if (!reading && acknowledgeDeadline == Scheduler.NEVER) {
+        if (!reading) {
             // The peer's unread frames expect responses too.
-            acknowledgeDeadline = now + ACKNOWLEDGE_DELAY_MILLIS;
+            scheduleAcknowledgement();
         }
         livenessAlarm.wakeAt(reading ? Math.min(responseDeadline, acknowledgeDeadline) : acknowledgeDeadline);
     }
@@ -334,12 +372,7 @@ public final class Connection {
     private final class OutboundWorker implements FairQueue.Worker {
         @Override
         public boolean hasWork() {
-            // A quarter of a second of data keeps the link full, and bounds the wait of live events behind a gap.
-            int window = Math.clamp(
-                    getWriteRate() / 4,
-                    peer.hasShortRoundTrip() ? MAX_WRITE_WINDOW_BYTES : MIN_WRITE_WINDOW_BYTES,
-                    MAX_WRITE_WINDOW_BYTES);
-            return open && !outboundLanes.isEmpty() && unsentBytes < window && !isThrottled();
+            return open && !outboundLanes.isEmpty() && unsentBytes < getWriteWindowBytes() && !isThrottled();
         }
 
         @Override

@@ -15,15 +15,20 @@ import org.jspecify.annotations.Nullable;
 /** What this server knows of another, across connections. */
 public final class Peer {
     /** A peer with a shorter round trip shares this server's local network. */
-    private static final int NEAR_ROUND_TRIP_MILLIS = 20;
+    static final int NEAR_ROUND_TRIP_MILLIS = 20;
+
+    // The CPU time for work that brought no new events.
+    private static final int OVERHEAD_MICROS_PER_SECOND = 50_000;
+    private static final int OVERHEAD_BURST_MICROS = 2_000_000;
+
+    private static final long MIN_REFUSAL_MILLIS = 1000;
+    private static final long MAX_REFUSAL_MILLIS = 300_000;
 
     final FairQueue.Account inboundAccount = new FairQueue.Account();
     final FairQueue.Account outboundAccount = new FairQueue.Account();
 
-    /** Work that brought no new events may take a twentieth of a core, after a burst of two seconds. */
-    final TokenBucket overheadBudget = new TokenBucket(50_000, 2_000_000);
-
-    final Backoff protocolFaults = new Backoff(1000, 300_000);
+    final TokenBucket overheadBudget = new TokenBucket(OVERHEAD_MICROS_PER_SECOND, OVERHEAD_BURST_MICROS);
+    final Backoff protocolFaults = new Backoff(MIN_REFUSAL_MILLIS, MAX_REFUSAL_MILLIS);
     String evidence = "";
 
     @Nullable
@@ -44,6 +49,7 @@ public final class Peer {
     long failedSinceWallMillis;
     long lastReachedMillis = Scheduler.DISTANT_PAST;
     long reachableSinceMillis = Scheduler.DISTANT_PAST;
+    private long recoveredMillis = Scheduler.DISTANT_PAST;
 
     private final String name;
     private final long nameHash;
@@ -62,10 +68,6 @@ public final class Peer {
     /** Returns the first 8 bytes of the SHA-256 of the name. */
     public long getNameHash() {
         return nameHash;
-    }
-
-    public @Nullable Descriptor getDescriptor() {
-        return descriptor;
     }
 
     public @Nullable Connection getConnection() {
@@ -97,6 +99,11 @@ public final class Peer {
     /** Returns when the peer was first reached after its last failure. */
     public long getReachableSinceMillis() {
         return reachableSinceMillis;
+    }
+
+    /** Returns when the peer was last reached after a failure. */
+    public long getRecoveredMillis() {
+        return recoveredMillis;
     }
 
     /** Returns the latest measured round trip, or 0. */
@@ -131,6 +138,11 @@ public final class Peer {
         return roundTripMillis >= 0 && roundTripMillis < NEAR_ROUND_TRIP_MILLIS;
     }
 
+    /** Returns whether the peer is far and not known to have a short round trip, over which a second source wastes little. */
+    public boolean hasLongRoundTrip() {
+        return isFar() && !hasShortRoundTrip();
+    }
+
     public PeerStatus getStatus(long now) {
         boolean throttled = protocolFaults.getEndMillis() > now || overheadBudget.getAvailableMillis(now) > now;
         return new PeerStatus(
@@ -150,6 +162,9 @@ public final class Peer {
     void recordReached(long now) {
         if (failureCount > 0 || reachableSinceMillis == Scheduler.DISTANT_PAST) {
             reachableSinceMillis = now;
+        }
+        if (failureCount > 0) {
+            recoveredMillis = now;
         }
         lastReachedMillis = now;
         failureCount = 0;

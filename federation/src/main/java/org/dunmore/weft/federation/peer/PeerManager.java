@@ -35,8 +35,8 @@ public final class PeerManager {
     /** Closing resets a connection and discards its unread messages, so the refused server gets this time to read. */
     private static final long REFUSAL_DELAY_MILLIS = 200;
 
-    // A heartbeat is about 200 bytes. One a second from each side is 3.2 kbit/s; if metered, 55 bit/s.
-    private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+    // A heartbeat is about 200 bytes. One in two seconds from each side is 1.6 kbit/s; if metered, 55 bit/s.
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 2000;
     private static final long METERED_HEARTBEAT_INTERVAL_MILLIS = 30_000;
     private static final long METERED_SILENCE_MILLIS = 300_000;
 
@@ -143,12 +143,19 @@ public final class PeerManager {
         }
         try {
             Message message = MessageCodec.decode(frame);
-            connection.recordReceived(message);
+            connection.recordReceived(message, frame.length);
             if (!listener.onStreamMessage(connection, message)) {
                 connection.enqueueMessage(message, frame.length);
             }
         } catch (MalformedDataException e) {
             connection.reject("sent a malformed frame: " + e.getMessage());
+        }
+    }
+
+    public void handlePartialFrame(long connectionId) {
+        Connection connection = connections.get(connectionId);
+        if (connection != null) {
+            connection.recordPartialFrame();
         }
     }
 
@@ -198,6 +205,15 @@ public final class PeerManager {
      */
     double getLinkShareFactor() {
         return Math.max(1, directory.getPeers().size() / LINK_SHARE_SERVER_COUNT);
+    }
+
+    /** Returns the highest {@link Connection#getCongestionMillis} over a long round trip. */
+    long getCongestionMillis() {
+        return connections.values().stream()
+                .filter(connection -> !connection.getPeer().hasShortRoundTrip())
+                .mapToLong(Connection::getCongestionMillis)
+                .max()
+                .orElse(0);
     }
 
     long allocateConnectionId() {
@@ -334,8 +350,7 @@ public final class PeerManager {
             seedDialer.requestConnections();
         }
         for (Connection connection : connections.values()) {
-            if (connection.sentDirectoryDigest != directory.getDigest()
-                    && scheduler.drawRandom(metered ? 1 : 10) == 0) {
+            if (connection.sentDirectoryDigest != directory.getDigest() && scheduler.drawRandom(metered ? 1 : 5) == 0) {
                 sendDirectoryDigest(connection);
             }
         }
@@ -349,7 +364,7 @@ public final class PeerManager {
         if (peer.isMetered()) {
             return METERED_SILENCE_MILLIS;
         }
-        return peer.hasShortRoundTrip() ? 0 : FAR_SILENCE_MILLIS * (getLinkShareFactor() - 1);
+        return peer.hasShortRoundTrip() ? 0 : FAR_SILENCE_MILLIS * getLinkShareFactor();
     }
 
     private void sendDirectoryDigest(Connection connection) {

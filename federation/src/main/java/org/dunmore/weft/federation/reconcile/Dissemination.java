@@ -12,9 +12,6 @@ public interface Dissemination {
     /** Returns how long events that {@code link} announced may be missing before this server fetches them there. */
     long getRepairDelayMillis(RoomLink link);
 
-    /** Returns the range of a random further delay, which keeps many servers from repairing one gap at once. */
-    long getRepairSpreadMillis(RoomLink link);
-
     /** Returns the wall-clock time since which each member has been out of contact. */
     Map<String, Long> getUnreachableMembers();
 }

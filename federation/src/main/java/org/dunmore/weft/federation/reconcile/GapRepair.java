@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RoomBudget;
@@ -8,34 +10,28 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides when announced events are overdue, and from which one peer to fetch them. */
 final class GapRepair {
-    private static final int SLOT_MILLIS = 250;
-    private static final int SLOT_COUNT = 64;
+    private static final Logger LOGGER = LoggerFactory.getLogger(GapRepair.class);
 
-    /** Smaller packs are live traffic, which says nothing about a gap. */
-    private static final int MIN_BULK_PACK_BYTES = 4096;
-
-    // A transfer at these rates, in bytes a second, holds off a fetch from a far peer, a near peer, and any peer for
-    // long.
+    // A transfer at these rates, in bytes a second, holds off a fetch from a far peer and from a near peer.
     private static final int FAR_PROGRESS_RATE = 3000;
     private static final int NEAR_PROGRESS_RATE = 20_000;
-    private static final int FAST_PROGRESS_RATE = 200_000;
 
     // The bytes may be useless, so they hold off another source for a limited time.
     private static final long MAX_DEFERRAL_MILLIS = 50_000;
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
     private static final int LAZY_SPREAD_FACTOR = 2;
-
-    // A transfer holds off connections to other sources. A slow one may be a trickle, so it does that with pauses.
-    private static final long HOLD_OFF_MILLIS = 25_000;
-    private static final long HOLD_OFF_PAUSE_MILLIS = 15_000;
+    /** A trial puts about 48 KB on the link, so it waits this many times the link's congestion delay longer. */
+    private static final int CONGESTED_TRIAL_FACTOR = 40;
+    /** A neighbor's reported backlog holds off a costly source for this many stall times without a chunk. */
+    private static final int BACKLOG_STALL_FACTOR = 3;
 
     private final RoomReplica replica;
-    private final long[] slotNumbers = new long[SLOT_COUNT];
-    private final int[] slotBytes = new int[SLOT_COUNT];
-
+    private final TransferMeter transfer = new TransferMeter();
     /** Only a trial of another source tells a source that trickles from a slow link. */
     private final Backoff trials = new Backoff(TRIAL_INTERVAL_MILLIS, MAX_DEFERRAL_MILLIS);
 
@@ -45,39 +41,16 @@ final class GapRepair {
     private long rateBeforeTrial;
     private long lastUselessTrialMillis = Scheduler.DISTANT_PAST;
 
-    private long transferStartMillis;
-    private long transferBytes;
-    private int lastPackLength;
-    private long lastChunkMillis = Scheduler.DISTANT_PAST;
-    private long lastBulkMillis = Scheduler.DISTANT_PAST;
-
     GapRepair(RoomReplica replica) {
         this.replica = replica;
     }
 
     void recordChunk(PackChunk chunk, long now) {
-        if (chunk.packLength() >= MIN_BULK_PACK_BYTES
-                && (chunk.backlogCount() > 0 || chunk.packLength() > PackChunk.MAX_BYTES)) {
-            long number = now / SLOT_MILLIS;
-            int slot = (int) (number % SLOT_COUNT);
-            slotBytes[slot] = (slotNumbers[slot] == number ? slotBytes[slot] : 0) + chunk.bytes().length;
-            slotNumbers[slot] = number;
-            if (now - lastChunkMillis > HOLD_OFF_PAUSE_MILLIS) {
-                transferStartMillis = now;
-                transferBytes = 0;
-            }
-            transferBytes += chunk.bytes().length;
-            lastPackLength = chunk.packLength();
-            lastChunkMillis = now;
-            if ((now - transferStartMillis) % (HOLD_OFF_MILLIS + HOLD_OFF_PAUSE_MILLIS) < HOLD_OFF_MILLIS
-                    || getBulkRate(HOLD_OFF_PAUSE_MILLIS, now) >= FAST_PROGRESS_RATE / 2) {
-                lastBulkMillis = now;
-            }
-        }
+        transfer.recordChunk(chunk, now);
     }
 
     long getLastBulkMillis() {
-        return lastBulkMillis;
+        return transfer.getLastHoldOffMillis();
     }
 
     /** Grafts or resynchronizes links whose announcements are overdue, and returns when to call again. */
@@ -91,8 +64,7 @@ final class GapRepair {
                 continue;
             }
             long delay = replica.getRights().isJoined(link.getPeer().getName())
-                    ? replica.getDissemination().getRepairDelayMillis(link) * (1000 + link.jitterPermille / 2) / 1000
-                            + replica.getDissemination().getRepairSpreadMillis(link) * link.jitterPermille / 1000
+                    ? replica.getDissemination().getRepairDelayMillis(link) + 2 * connection.getCongestionMillis()
                     : 0;
             long missingSince = link.announcedTips.getMissingSinceMillis(now - delay, connection);
             long dueMillis = Math.max(missingSince + delay, link.getBudget().getSuspendedUntil());
@@ -101,23 +73,35 @@ final class GapRepair {
                 continue;
             }
             if (link.getInbound() != null) {
-                checkOwnStream(link, missingSince, now);
+                checkOwnStream(link, connection, missingSince, now);
             } else if (!link.isGrafted()
                     && !link.isEager()
-                    && !isDeferred(link, now - getDeferralStartMillis(link, missingSince), now)
+                    && now - dueMillis >= getBacklogWaitMillis(link)
+                    && !isDeferred(link, now - getDeferralStartMillis(link, connection, missingSince), now)
                     && (best == null || isPreferred(link, best))) {
                 best = link;
             }
         }
-        if (best != null && makeWay(links, now)) {
-            if (isProgressing(best, now)) {
-                trials.recordFailure(now);
-                trialLink = best.getPeer().hasShortRoundTrip() ? null : best;
-                rateBeforeTrial = getBulkRate(TRIAL_INTERVAL_MILLIS, now);
-            }
-            best.graft(now);
+        if (best != null && endExpiredGrafts(links, now)) {
+            graftLink(best, now);
         }
         return nextMillis;
+    }
+
+    private void graftLink(RoomLink link, long now) {
+        long rate = transfer.getRate(TRIAL_INTERVAL_MILLIS, now);
+        LOGGER.debug(
+                "Grafting {} from {} in mode {}, while {} bytes a second arrive",
+                replica.getRoom().getId(),
+                link.getPeer().getName(),
+                link.getMode(),
+                rate);
+        if (isProgressing(link, now)) {
+            trials.recordFailure(now);
+            trialLink = link.getPeer().hasShortRoundTrip() ? null : link;
+            rateBeforeTrial = rate;
+        }
+        link.graft(now);
     }
 
     /** If a second source does not raise the rate, the link is the limit, and the two only share it. */
@@ -125,16 +109,17 @@ final class GapRepair {
         RoomLink link = trialLink;
         if (link != null && now - link.lastGraftMillis >= getStallMillis(link)) {
             trialLink = null;
-            if (link.isGrafted() && 2 * getBulkRate(getStallMillis(link), now) < 3 * rateBeforeTrial) {
+            if (link.isGrafted() && 2 * transfer.getRate(getStallMillis(link), now) <= 3 * rateBeforeTrial) {
                 lastUselessTrialMillis = now;
                 link.restartStream();
             }
         }
     }
 
-    private void checkOwnStream(RoomLink link, long missingSince, long now) {
+    private void checkOwnStream(RoomLink link, Connection connection, long missingSince, long now) {
         link.extendGraft(now);
-        if (now - Math.max(missingSince, link.getIdleSinceMillis()) > 2 * getStallMillis(link)) {
+        if (now - Math.max(missingSince, link.getIdleSinceMillis())
+                > 2 * getStallMillis(link) + connection.getCongestionMillis()) {
             link.resynchronize("announced events that it did not deliver");
             if (link.isSuspended()) {
                 link.announcedTips.clear();
@@ -143,44 +128,54 @@ final class GapRepair {
     }
 
     /**
+     * Returns how long to wait for the next pack of a gap that is on its way through the tree. Near lazy links do not
+     * wait, so that a false report delays little.
+     */
+    private long getBacklogWaitMillis(RoomLink link) {
+        boolean costly = link.getMode() == LinkMode.NONE || !link.getPeer().hasShortRoundTrip();
+        return costly && replica.getBacklogCount(null) > 0
+                ? BACKLOG_STALL_FACTOR
+                        * (getStallMillis(link)
+                                + requireNonNull(link.getConnection()).getCongestionMillis())
+                : 0;
+    }
+
+    /**
      * A transfer over a slow link may outlast {@link #MAX_DEFERRAL_MILLIS}, and all servers of a site then have overdue
      * tips. A trial by one of them serves all, so they spread theirs: by the room's size, or less with a lazy link.
      */
-    private long getDeferralStartMillis(RoomLink link, long missingSince) {
+    private long getDeferralStartMillis(RoomLink link, Connection connection, long missingSince) {
         if (link.getPeer().hasShortRoundTrip()) {
             return missingSince;
         }
         // Only new events take a transfer beyond one progress credit.
-        int lazyFactor = transferBytes > RoomBudget.PROGRESS_CREDIT_BYTES ? LAZY_SPREAD_FACTOR : 0;
+        int lazyFactor = transfer.getTransferBytes() > RoomBudget.PROGRESS_CREDIT_BYTES ? LAZY_SPREAD_FACTOR : 0;
         long spreadMillis = MAX_DEFERRAL_MILLIS
                 * (link.getMode() == LinkMode.NONE ? replica.getMembers().size() : lazyFactor);
         return Math.max(Math.max(missingSince, link.lastGraftMillis), lastUselessTrialMillis)
-                + spreadMillis * link.jitterPermille / 1000;
+                + (long) (spreadMillis * link.getJitter())
+                + CONGESTED_TRIAL_FACTOR * connection.getCongestionMillis();
     }
 
     private boolean isDeferred(RoomLink link, long missingMillis, long now) {
         if (missingMillis >= MAX_DEFERRAL_MILLIS) {
             return false;
         }
-        if (replica.hasQueuedPacks() || getBulkRate(getStallMillis(link), now) >= FAST_PROGRESS_RATE) {
+        if (replica.hasQueuedPacks() || transfer.isFast(now)) {
             return true;
         }
         return isProgressing(link, now) && (!link.getPeer().hasShortRoundTrip() || now < trials.getEndMillis());
     }
 
     private boolean isProgressing(RoomLink link, long now) {
-        // A trial slows a long transfer for seconds. If that counted as a stall, every server would add its own stream.
-        long transferMillis = lastChunkMillis - transferStartMillis;
-        long pauseMillis = transferMillis > SLOT_COUNT * SLOT_MILLIS ? HOLD_OFF_PAUSE_MILLIS : 0;
-        // A relay passes on only whole packs, and one that its source cannot divide may take many seconds.
-        long packMillis = transferBytes == 0 ? 0 : transferMillis * lastPackLength / transferBytes;
-        return (!link.getPeer().hasShortRoundTrip() && now - lastChunkMillis < Math.max(pauseMillis, 2 * packMillis))
-                || getBulkRate(getStallMillis(link), now)
+        return (!link.getPeer().hasShortRoundTrip() && transfer.isInUsualPause(now))
+                || now - transfer.getLastChunkMillis() < getBacklogWaitMillis(link)
+                || transfer.getRate(getStallMillis(link), now)
                         >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
     }
 
     /** Ends a graft that has had its time to catch up, and returns false if one is still entitled to it. */
-    private boolean makeWay(Collection<RoomLink> links, long now) {
+    private boolean endExpiredGrafts(Collection<RoomLink> links, long now) {
         for (RoomLink link : links) {
             Connection connection = link.getConnection();
             if (connection != null && link.isEager()) {
@@ -208,14 +203,5 @@ final class GapRepair {
 
     private static long getStallMillis(RoomLink link) {
         return (link.getPeer().isFar() ? 3000 : 1500) + 6L * link.getPeer().getRoundTripMillis();
-    }
-
-    private long getBulkRate(long windowMillis, long now) {
-        int slotCount = (int) Math.min(SLOT_COUNT, windowMillis / SLOT_MILLIS);
-        long bytes = 0;
-        for (int slot = 0; slot < SLOT_COUNT; slot++) {
-            bytes += now / SLOT_MILLIS - slotNumbers[slot] < slotCount ? slotBytes[slot] : 0;
-        }
-        return bytes * 1000 / ((long) slotCount * SLOT_MILLIS);
     }
 }

@@ -19,14 +19,14 @@ final class HeadsBuilder {
 
     private HeadsBuilder() {}
 
-    /** Returns the heads, with a locator for each origin that has forked or is in {@code doubtedOrigins}. */
-    static List<Head> buildHeads(Room room, Set<ServerKey> doubtedOrigins) {
+    /** Returns the heads, with a locator for each origin that has forked or is in {@code suspectedForkOrigins}. */
+    static List<Head> buildHeads(Room room, Set<ServerKey> suspectedForkOrigins) {
         List<Head> heads = new ArrayList<>();
         List<Head> locators = new ArrayList<>();
         for (Origin origin : room.getChains().getOrigins()) {
             ServerKey key = origin.getCertificate().key();
             List<Branch> branches = new ArrayList<>(origin.getBranches());
-            boolean exact = branches.size() > 1 || doubtedOrigins.contains(key);
+            boolean exact = branches.size() > 1 || suspectedForkOrigins.contains(key);
             branches.sort(Comparator.comparingInt(Branch::getHeadPosition).reversed());
             for (int index = 0; index < branches.size(); index++) {
                 Branch branch = branches.get(index);
@@ -53,15 +53,15 @@ final class HeadsBuilder {
     }
 
     /** Returns the origins of those {@code heads} that this server does not hold. */
-    static Set<ServerKey> findDoubtedOrigins(Room room, List<Head> heads) {
-        Set<ServerKey> doubted = new HashSet<>();
+    static Set<ServerKey> findSuspectedForkOrigins(Room room, List<Head> heads) {
+        Set<ServerKey> suspected = new HashSet<>();
         for (Head head : heads) {
             Origin origin = room.getChains().findOrigin(head.origin());
-            if (origin != null && !doubted.contains(head.origin()) && room.findPosition(head.id(), origin) < 0) {
-                doubted.add(head.origin());
+            if (origin != null && !suspected.contains(head.origin()) && room.findPosition(head.id(), origin) < 0) {
+                suspected.add(head.origin());
             }
         }
-        return doubted;
+        return suspected;
     }
 
     /** Adds events of the chain that ends in {@code head}, at doubling distances from it. */

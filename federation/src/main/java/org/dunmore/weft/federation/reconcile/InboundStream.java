@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Reassembles the packs of one subscription and imports them in order. */
 final class InboundStream implements Connection.Lane {
     private static final int STATUS_BYTES = 8;
+    private static final long MAX_SILENCE_MILLIS = 4000;
 
     /** Enough to end a poll, so that sockets and other rooms are served between two slices of a costly pack. */
     private static final int BORROWED_SLICE_COST = 2000;
 
     /** A whole pack, or a status if {@code status} is not null. */
-    private record Item(
-            byte[] bytes, int backlogCount, @Nullable Status status) {}
+    private record Item(byte[] bytes, @Nullable Status status) {}
 
     final int id;
     final RoomLink link;
@@ -62,11 +62,18 @@ final class InboundStream implements Connection.Lane {
 
     void receiveChunk(PackChunk chunk) {
         int end = chunk.offset() + chunk.bytes().length;
-        if (chunk.bytes().length == 0
-                || chunk.bytes().length != Math.min(PackChunk.MAX_BYTES, chunk.packLength() - chunk.offset())) {
-            throw new MalformedDataException("chunk is neither full nor the end of its pack");
+        int minLength = chunk.packLength() > PackChunk.MAX_BYTES ? PackChunk.MIN_BYTES : PackChunk.MAX_BYTES;
+        if (end == chunk.offset()
+                || end > chunk.packLength()
+                || (end < chunk.packLength() && chunk.bytes().length < minLength)) {
+            throw new MalformedDataException(
+                    "chunk of " + chunk.bytes().length + " bytes is too short or exceeds its pack");
         }
         lastChunkMillis = replica.getNow();
+        if ((backlogCount >= OutboundStream.MIN_TARGET_COUNT)
+                != (chunk.backlogCount() >= OutboundStream.MIN_TARGET_COUNT)) {
+            replica.wakeNow();
+        }
         backlogCount = chunk.backlogCount();
         if (link.getBudget().hasProgressCredit()) {
             link.getBudget().spendProgressCredit(chunk.bytes().length);
@@ -74,7 +81,7 @@ final class InboundStream implements Connection.Lane {
         }
         if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;
-            enqueueItem(new Item(chunk.bytes(), backlogCount, null));
+            enqueueItem(new Item(chunk.bytes(), null));
             return;
         }
         ByteWriter pack = partialPack != null ? partialPack : startPartialPack(chunk);
@@ -85,7 +92,7 @@ final class InboundStream implements Connection.Lane {
         addBufferedBytes(chunk.bytes().length);
         if (end == partialPackLength) {
             endPartialPack();
-            enqueueItem(new Item(pack.toByteArray(), backlogCount, null));
+            enqueueItem(new Item(pack.toByteArray(), null));
         }
     }
 
@@ -94,7 +101,7 @@ final class InboundStream implements Connection.Lane {
             throw new MalformedDataException("unexpected CAUGHT_UP status");
         }
         lastChunkMillis = replica.getNow();
-        enqueueItem(new Item(new byte[STATUS_BYTES], 0, status));
+        enqueueItem(new Item(new byte[STATUS_BYTES], status));
     }
 
     /** Releases the buffers, and returns the received part of a pack from which another stream can resume. */
@@ -132,11 +139,27 @@ final class InboundStream implements Connection.Lane {
         return backlogCount;
     }
 
+    /**
+     * Returns the backlog of a large gap whose bytes are arriving, else 0. While a slow link carries the first chunk,
+     * returns 1.
+     */
+    int getLargeBacklogCount() {
+        long activeSinceMillis = replica.getNow() - MAX_SILENCE_MILLIS - connection.getCongestionMillis();
+        boolean receivesFrame = connection.getLastPartialFrameMillis() > activeSinceMillis;
+        if (!link.getBudget().hasProgressCredit()) {
+            return 0;
+        }
+        if (backlogCount < OutboundStream.MIN_TARGET_COUNT) {
+            return receivesFrame && !isCaughtUp() ? 1 : 0;
+        }
+        return receivesFrame || hasWork() || lastChunkMillis > activeSinceMillis ? backlogCount : 0;
+    }
+
     int getBufferedBytes() {
         return bufferedBytes;
     }
 
-    /** Returns the time from which this stream has had no excuse for not delivering an announced event. */
+    /** Returns the time from which this stream could have delivered an announced event. */
     long getIdleSinceMillis() {
         if (hasWork()) {
             return replica.getNow();

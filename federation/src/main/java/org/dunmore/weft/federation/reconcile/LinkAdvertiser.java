@@ -18,14 +18,17 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.Backlog;
 import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
 
-/** What this server tells one peer about a room: the link mode that it asks for, presence and its tips. */
+/** What this server tells one peer about a room: the link mode that it asks for, presence, backlog and its tips. */
 final class LinkAdvertiser {
     private static final int BUSY_TIP_COUNT = 4;
+    private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
+    private static final long BACKLOG_INTERVAL_MILLIS = 1000;
 
     private final RoomReplica replica;
     private final RoomLink link;
@@ -36,6 +39,8 @@ final class LinkAdvertiser {
     private boolean proofRequested;
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
+    private int sentBacklogCount;
+    private long lastBacklogMillis = Scheduler.DISTANT_PAST;
     private int announcedLength;
     private boolean announcedAllTips;
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
@@ -66,7 +71,7 @@ final class LinkAdvertiser {
         }
     }
 
-    /** Sends changed presence and tips, and returns when to call again. */
+    /** Sends changed presence, backlog and tips, and returns when to call again. */
     long sendReports(Connection connection, long now) {
         // A removed peer that kept its last report would not look for a member that can show it the removal.
         Set<Integer> presence = replica.isMember(peer.getName()) ? ownPresence : Set.of();
@@ -75,8 +80,23 @@ final class LinkAdvertiser {
             connection.send(new Presence(
                     roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
         }
-        long nextMillis = announceTips(connection, now);
+        long nextMillis = Math.min(reportBacklog(connection, now), announceTips(connection, now));
         return proofRequested ? Math.min(nextMillis, proofBackoff.getEndMillis()) : nextMillis;
+    }
+
+    private long reportBacklog(Connection connection, long now) {
+        int count = link.isEager() && replica.isMember(peer.getName()) ? replica.getBacklogCount(link) : 0;
+        if (count == sentBacklogCount) {
+            return Scheduler.NEVER;
+        }
+        long dueMillis = lastBacklogMillis + BACKLOG_INTERVAL_MILLIS + 8L * peer.getRoundTripMillis();
+        if (now < dueMillis && sentBacklogCount > 0) {
+            return dueMillis;
+        }
+        connection.send(new Backlog(roomId, count));
+        sentBacklogCount = count;
+        lastBacklogMillis = now;
+        return Scheduler.NEVER;
     }
 
     private long announceTips(Connection current, long now) {
@@ -85,9 +105,15 @@ final class LinkAdvertiser {
         if ((!changed && announcedAllTips) || !replica.getRights().isJoined(peer.getName())) {
             return Scheduler.NEVER;
         }
-        long interval = replica.getDissemination().getAnnounceIntervalMillis(link);
-        if (now - lastAnnounceMillis < interval) {
-            return lastAnnounceMillis + interval;
+        long interval = replica.getDissemination().getAnnounceIntervalMillis(link)
+                + CONGESTED_ANNOUNCE_FACTOR * current.getCongestionMillis();
+        long dueMillis = lastAnnounceMillis + interval;
+        if (link.getMode() == LinkMode.NONE && !peer.hasShortRoundTrip() && replica.isJoined()) {
+            // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
+            dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
+        }
+        if (now < dueMillis) {
+            return dueMillis;
         }
         List<EventId> tips = new ArrayList<>(
                 room.getChains().getTips().stream().map(Branch::getHeadId).toList());
@@ -131,6 +157,7 @@ final class LinkAdvertiser {
     void reset() {
         sentMode = LinkMode.NONE;
         sentPresence = Set.of();
+        sentBacklogCount = 0;
         announcedLength = 0;
         announcedAllTips = false;
         lastAnnounceMillis = Scheduler.DISTANT_PAST;

@@ -272,7 +272,8 @@ final class OutboundStream implements Connection.Lane {
         if (bytes.length > PackChunk.MAX_BYTES && !connection.tryStartChunking(this)) {
             return 1;
         }
-        int end = Math.min(bytes.length, pendingOffset + PackChunk.MAX_BYTES);
+        int chunkBytes = bytes.length > PackChunk.MAX_BYTES ? connection.getChunkBytes() : PackChunk.MAX_BYTES;
+        int end = Math.min(bytes.length, pendingOffset + chunkBytes);
         connection.send(new PackChunk(
                 request.streamId(),
                 pendingBacklogCount,

@@ -84,9 +84,8 @@ public final class Replicator {
 
     /** Returns the replica of a room that is about to be fetched. It is discarded if no event arrives. */
     public RoomReplica openReplica(RoomId roomId) {
-        long now = context.scheduler().getNow();
-        fetchDeadlines.values().removeIf(deadline -> deadline <= now);
-        fetchDeadlines.put(roomId, now + EMPTY_ROOM_MILLIS);
+        removeFinishedFetches();
+        fetchDeadlines.put(roomId, context.scheduler().getNow() + EMPTY_ROOM_MILLIS);
         RoomReplica replica = replicas.get(roomId);
         return replica != null ? replica : addReplica(context.rooms().openRoom(roomId), 0);
     }
@@ -197,12 +196,23 @@ public final class Replicator {
                 || !Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
             throw new MalformedDataException("room proof is not an event that this server signed in that room");
         }
+        removeFinishedFetches();
+        // A proof that is ignored comes again: the peer repeats its announcement, and this server its UnknownRoom.
         if (fetchDeadlines.size() < MAX_EMPTY_ROOMS) {
             openReplica(proof.roomId())
                     .getLink(connection.getPeer())
                     .handleMessage(connection, new Offer(proof.roomId(), event.id()));
         }
         return 500;
+    }
+
+    private void removeFinishedFetches() {
+        long now = context.scheduler().getNow();
+        fetchDeadlines.entrySet().removeIf(fetch -> {
+            RoomReplica replica = replicas.get(fetch.getKey());
+            return fetch.getValue() <= now
+                    || (replica != null && replica.getRoom().getLength() > 0 && !replica.isReceiving());
+        });
     }
 
     private void handleAppended(Room room) {

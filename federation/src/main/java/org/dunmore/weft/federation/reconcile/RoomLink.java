@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.Backlog;
 import org.dunmore.weft.federation.wire.Message.Heads;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.Link;
@@ -42,7 +43,8 @@ public final class RoomLink {
     /** A stream restarts when its duplicates exceed twice its new events by this many: another source is ahead. */
     private static final int MAX_DUPLICATE_SCORE = 128;
 
-    private static final int MAX_FRUITLESS_RESYNCHRONIZATIONS = 3;
+    private static final int MESSAGE_COST = 20;
+    private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
     private static final long GRAFT_IDLE_MILLIS = 10_000;
 
     /** How long a stream that repaired a gap may go on carrying new events. */
@@ -51,14 +53,12 @@ public final class RoomLink {
     final AnnouncedTips announcedTips;
     final RemovalNotice removalNotice;
 
-    /** A random fraction of 1,000 that spreads the reactions of different servers to one gap. */
-    final int jitterPermille;
-
     long lastGraftMillis = Scheduler.DISTANT_PAST;
 
     private final RoomReplica replica;
     private final RoomId roomId;
     private final Peer peer;
+    private final int jitterPermille;
     private final LinkAdvertiser advertiser;
     private final RoomBudget budget = new RoomBudget();
     private final Backoff restartBackoff = new Backoff(250, 16_000);
@@ -75,10 +75,11 @@ public final class RoomLink {
     private long lastActiveMillis;
     private boolean needsHeads;
     private boolean awaitsHeads;
-    private Set<ServerKey> doubtedOrigins = Set.of();
-    private int fruitlessCount;
+    private Set<ServerKey> suspectedForkOrigins = Set.of();
+    private int unproductiveCount;
     private int duplicateScore;
     private Set<Integer> receivedPresence = Set.of();
+    private int reportedBacklogCount;
 
     RoomLink(RoomReplica replica, Peer peer, int jitterPermille) {
         this.replica = replica;
@@ -93,6 +94,11 @@ public final class RoomLink {
 
     public Peer getPeer() {
         return peer;
+    }
+
+    /** Returns a random fraction, fixed for this link, that spreads the reactions of different servers to one gap. */
+    public double getJitter() {
+        return jitterPermille / 1000.0;
     }
 
     public RoomBudget getBudget() {
@@ -156,9 +162,14 @@ public final class RoomLink {
         }
     }
 
-    /** Returns the time from which the peer has had no excuse for not delivering. */
+    /** Returns the time from which the peer could have delivered an announced event. */
     public long getIdleSinceMillis() {
         return inbound == null ? Scheduler.DISTANT_PAST : inbound.getIdleSinceMillis();
+    }
+
+    /** Returns how many events of a large gap are on their way through this link, by the peer's word. */
+    int getBacklogCount() {
+        return inbound == null ? 0 : Math.max(inbound.getLargeBacklogCount(), isEager() ? reportedBacklogCount : 0);
     }
 
     @Nullable
@@ -186,6 +197,7 @@ public final class RoomLink {
         awaitsHeads = false;
         peerMode = LinkMode.NONE;
         receivedPresence = Set.of();
+        reportedBacklogCount = 0;
         announcedTips.clear();
         removalNotice.clear();
         advertiser.reset();
@@ -195,7 +207,7 @@ public final class RoomLink {
         }
     }
 
-    /** Brings the mode, subscription and announcements in line with what is wanted, and returns when to call again. */
+    /** Brings the mode, subscription and announcements up to date, and returns when to call again. */
     long update(long now) {
         if (connection == null) {
             return Scheduler.NEVER;
@@ -226,7 +238,7 @@ public final class RoomLink {
         lastActiveMillis = now;
     }
 
-    /** Drops the stream and whatever is in flight. A link that is still wanted subscribes again after a delay. */
+    /** Drops the stream and whatever is in flight. A link that is still eager or grafted subscribes again after a delay. */
     void restartStream() {
         cancelInbound();
         grafted = false;
@@ -237,20 +249,20 @@ public final class RoomLink {
     /** Restarts the stream after an exchange of heads, which finds forks. A peer for which that never helps is at fault. */
     void resynchronize(String cause) {
         LOGGER.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
-        if (++fruitlessCount > MAX_FRUITLESS_RESYNCHRONIZATIONS) {
+        if (++unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
             if (replica.isJoined() || replica.getRoom().getLength() == 0 || !replica.isMember(peer.getName())) {
                 recordFault(cause);
             } else {
                 // A member rightly withholds what it announced before it learned of this server's removal.
                 announcedTips.clear();
-                fruitlessCount = 0;
+                unproductiveCount = 0;
                 restartStream();
             }
             return;
         }
         cancelInbound();
         needsHeads = true;
-        if (fruitlessCount > 1) {
+        if (unproductiveCount > 1) {
             restartBackoff.recordFailure(replica.getNow());
         }
         replica.wakeNow();
@@ -271,7 +283,7 @@ public final class RoomLink {
                 budget.getEvidence());
         cancelInbound();
         grafted = false;
-        fruitlessCount = 0;
+        unproductiveCount = 0;
         endJoinFetch(null);
         replica.wakeNow();
     }
@@ -284,7 +296,7 @@ public final class RoomLink {
         int newCount = packImport.getNewCount();
         if (newCount > 0) {
             lastActiveMillis = replica.getNow();
-            fruitlessCount = 0;
+            unproductiveCount = 0;
         }
         budget.recordPack(eventCount, newCount);
         if (inbound == null) {
@@ -303,7 +315,7 @@ public final class RoomLink {
 
     void handleStreamStatus(Status status) {
         if (status == Status.CAUGHT_UP) {
-            doubtedOrigins = Set.of();
+            suspectedForkOrigins = Set.of();
             replica.finishRecovery();
             replica.wakeNow();
         }
@@ -329,12 +341,21 @@ public final class RoomLink {
             case Announce announce -> {
                 announcedTips.add(announce.tips(), replica.getNow());
                 removalNotice.recordTips(announce.tips());
+                if (replica.isJoined() && replica.isMember(peer.getName())) {
+                    // These tips cannot be overdue for a second, and an update visits every link of the room.
+                    replica.wakeLater();
+                    return MESSAGE_COST;
+                }
             }
             case Offer offer -> announcedTips.addOffer(offer.eventId(), replica.getNow());
             case Presence presence -> {
                 receivedPresence = new HashSet<>(presence.memberHashes());
                 replica.wakeSoon();
                 return receivedPresence.size() / 8;
+            }
+            case Backlog backlog -> {
+                reportedBacklogCount = backlog.eventCount();
+                replica.wakeNow();
             }
             case Subscribe subscribe -> {
                 return openOutbound(source, subscribe);
@@ -356,7 +377,7 @@ public final class RoomLink {
             default -> throw new IllegalArgumentException("not a link message: " + message);
         }
         replica.wakeSoon();
-        return 20;
+        return MESSAGE_COST;
     }
 
     private long acceptHeads(List<Head> heads) {
@@ -366,9 +387,9 @@ public final class RoomLink {
         awaitsHeads = false;
         needsHeads = false;
         Room room = replica.getRoom();
-        doubtedOrigins = HeadsBuilder.findDoubtedOrigins(room, heads);
-        if (heads.isEmpty() || fruitlessCount > 1) {
-            doubtedOrigins = room.getChains().getOrigins().stream()
+        suspectedForkOrigins = HeadsBuilder.findSuspectedForkOrigins(room, heads);
+        if (heads.isEmpty() || unproductiveCount > 1) {
+            suspectedForkOrigins = room.getChains().getOrigins().stream()
                     .map(origin -> origin.getCertificate().key())
                     .collect(Collectors.toSet());
         }
@@ -414,7 +435,11 @@ public final class RoomLink {
             if (inbound.getBacklogCount() > 0) {
                 current.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
             }
-            return grafted || inbound.getBacklogCount() > 0 ? now + RoomReplica.BUSY_INTERVAL_MILLIS : Scheduler.NEVER;
+            boolean opening =
+                    !inbound.isCaughtUp() && !peer.hasShortRoundTrip() && now - inbound.openedMillis < MAX_GRAFT_MILLIS;
+            return grafted || opening || inbound.getBacklogCount() > 0
+                    ? now + RoomReplica.BUSY_INTERVAL_MILLIS
+                    : Scheduler.NEVER;
         }
         if (now < restartBackoff.getEndMillis()) {
             return restartBackoff.getEndMillis();
@@ -436,7 +461,7 @@ public final class RoomLink {
         if (prefix != null) {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
-        List<Head> heads = HeadsBuilder.buildHeads(replica.getRoom(), doubtedOrigins);
+        List<Head> heads = HeadsBuilder.buildHeads(replica.getRoom(), suspectedForkOrigins);
         current.send(new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint));
         current.chargeOverhead(HeadsBuilder.estimateCost(replica.getRoom(), heads), "subscriptions");
     }

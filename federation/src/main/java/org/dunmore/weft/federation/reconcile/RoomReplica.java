@@ -160,8 +160,21 @@ public final class RoomReplica {
         return waitingSends.getLast().thenCompose(_ -> recovery);
     }
 
+    /** Returns how many events of a large gap are on their way, other than through {@code excludedLink}. */
+    public int getBacklogCount(@Nullable RoomLink excludedLink) {
+        int count = 0;
+        for (InboundStream stream : inboundStreams) {
+            count = stream.link.equals(excludedLink) ? count : Math.max(count, stream.link.getBacklogCount());
+        }
+        return count;
+    }
+
     public void wakeNow() {
         alarm.wakeNow();
+    }
+
+    void wakeLater() {
+        alarm.wakeAfter(2 * APPEND_COALESCE_MILLIS);
     }
 
     void wakeSoon() {

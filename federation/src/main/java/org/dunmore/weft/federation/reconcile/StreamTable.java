@@ -73,9 +73,11 @@ final class StreamTable {
         return true;
     }
 
-    /** Returns when the connection last carried part of a large pack, behind which other rooms may have waited. */
+    /** Returns when the connection last carried part of a large pack or frame, behind which other rooms may have waited. */
     long getLastBulkMillis(Connection connection) {
-        return lastBulkMillis.getOrDefault(connection.getId(), Scheduler.DISTANT_PAST);
+        return Math.max(
+                connection.getLastPartialFrameMillis(),
+                lastBulkMillis.getOrDefault(connection.getId(), Scheduler.DISTANT_PAST));
     }
 
     void startReassembly(InboundStream stream) {

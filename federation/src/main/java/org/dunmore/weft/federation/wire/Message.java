@@ -56,6 +56,9 @@ public sealed interface Message {
         public static final int MAX_MEMBERS = 8192;
     }
 
+    /** How many events of a large gap the sender expects other than from the receiver. It stands until the next. */
+    record Backlog(RoomId roomId, int eventCount) implements RoomMessage {}
+
     /**
      * Opens a stream of the events that {@code heads} do not cover, and replaces any earlier stream of the room.
      *
@@ -82,8 +85,10 @@ public sealed interface Message {
      * @param backlogCount the events that wait in the stream after this pack
      */
     record PackChunk(int streamId, int backlogCount, int packLength, int offset, byte[] bytes) implements Message {
-        /** Fits one TLS record, and takes half a second at 256 kbit/s. */
+        /** Fits one TLS record. */
         public static final int MAX_BYTES = 16_000;
+        /** Only a pack's last chunk may be shorter. It takes an eighth of a second at 256 kbit/s. */
+        public static final int MIN_BYTES = 4000;
     }
 
     record StreamStatus(int streamId, Status status) implements Message {}
@@ -125,7 +130,7 @@ public sealed interface Message {
      */
     record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements RoomMessage {}
 
-    /** Asks how many servers behind an eager link hold an event. Answered by a {@link Response} with a varint. */
+    /** Asks which servers behind an eager link hold an event. Answered by a {@link Response} with their name hashes. */
     record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
 
     /** An opaque request of the client API. */

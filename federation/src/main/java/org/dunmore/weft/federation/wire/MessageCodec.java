@@ -15,6 +15,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.Backlog;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
@@ -70,6 +71,7 @@ public final class MessageCodec {
             case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
+            case Backlog m -> writeHeader(30, m, out).writeVarint(m.eventCount());
             case HeadsRequest m -> writeHeader(22, m, out);
             case Heads m -> writeHeader(23, m, out).writeList(m.heads(), Head::write);
             case UnknownRoom m -> writeHeader(24, m, out);
@@ -136,6 +138,7 @@ public final class MessageCodec {
             case 18 -> new Presence(roomId, in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
             case 19 -> readSubscribe(roomId, in);
             case 20 -> new Unsubscribe(roomId);
+            case 30 -> new Backlog(roomId, in.readVarint());
             case 22 -> new HeadsRequest(roomId);
             case 23 -> new Heads(roomId, readHeads(in));
             case 24 -> new UnknownRoom(roomId);

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.Backlog;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
@@ -56,6 +57,7 @@ class MessageCodecTest {
             new Link(room, LinkMode.EAGER),
             new Announce(room, List.of(id)),
             new Presence(room, List.of(-1, 7)),
+            new Backlog(room, 200_000),
             new Subscribe(room, 5, true, "", heads, null),
             new Subscribe(room, 5, false, "@a:b", heads, new ResumePoint(9, 16_000, bytes)),
             new Unsubscribe(room),

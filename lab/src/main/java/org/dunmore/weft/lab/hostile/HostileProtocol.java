@@ -117,6 +117,11 @@ public final class HostileProtocol implements Protocol {
     }
 
     @Override
+    public void onPartialFrame(long connectionId) {
+        node.onPartialFrame(connectionId);
+    }
+
+    @Override
     public void onWritten(long connectionId, int frameBytes) {
         PeerConnection peer = peers.get(connectionId);
         if (peer != null && peer.recordWritten(frameBytes)) {

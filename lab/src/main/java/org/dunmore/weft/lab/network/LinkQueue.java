@@ -3,7 +3,7 @@ package org.dunmore.weft.lab.network;
 import java.util.random.RandomGenerator;
 
 /** One direction of a link: a drop-tail queue, a transmitter of fixed rate, random loss and a fixed delay. */
-final class LinkQueue {
+public final class LinkQueue {
     static final int MTU = 1500;
     static final long DROPPED = -1;
 
@@ -20,10 +20,14 @@ final class LinkQueue {
     LinkQueue(double roundTripMillis, double megabitsPerSecond, double lossPercent, RandomGenerator random) {
         nanosPerByte = 8000 / megabitsPerSecond;
         delayNanos = (long) (roundTripMillis * 1e6 / 2);
-        // One bandwidth-delay product takes one round trip to transmit.
-        maxBacklogNanos = (long) Math.max(roundTripMillis * 1e6, MIN_QUEUE_BYTES * nanosPerByte);
+        maxBacklogNanos = getMaxBacklogNanos(roundTripMillis, megabitsPerSecond);
         lossProbability = lossPercent / 100;
         this.random = random;
+    }
+
+    /** Returns the time to transmit a full queue. One bandwidth-delay product takes one round trip. */
+    public static long getMaxBacklogNanos(double roundTripMillis, double megabitsPerSecond) {
+        return (long) Math.max(roundTripMillis * 1e6, MIN_QUEUE_BYTES * 8000 / megabitsPerSecond);
     }
 
     /** Returns the arrival time of a packet offered at {@code nowNanos} (not negative), or {@link #DROPPED}. */

@@ -25,6 +25,7 @@ final class SimulatedBoundary implements Simulation.FrameListener {
     private final Map<Transfer, Long> packBytes = new LinkedHashMap<>();
     private final Map<String, Long> frameBytesByType = new TreeMap<>();
     private final long startByteCount;
+    private final long startDialCount;
     private final long startHandshakeCount;
 
     SimulatedBoundary(SimulatedNetwork network, List<List<SimulatedServer>> groups) {
@@ -36,6 +37,7 @@ final class SimulatedBoundary implements Simulation.FrameListener {
             }
         }
         startByteCount = sumPairs(network::countBytes);
+        startDialCount = sumPairs(network::countDials);
         startHandshakeCount = sumPairs(network::countHandshakes);
     }
 
@@ -52,6 +54,10 @@ final class SimulatedBoundary implements Simulation.FrameListener {
 
     long countBytes() {
         return sumPairs(network::countBytes) - startByteCount;
+    }
+
+    long countDials() {
+        return sumPairs(network::countDials) - startDialCount;
     }
 
     long countHandshakes() {

@@ -378,6 +378,7 @@ final class SimulatedRun {
             await.put("bytes", byteCount)
                     .put("copies", RunReport.roundValue((double) byteCount / gap.getCopyBytes()))
                     .put("over_permitted", RunReport.roundValue(byteCount / gap.getPermittedBytes()))
+                    .put("dials", boundary.countDials())
                     .put("handshakes", boundary.countHandshakes())
                     .put(
                             "large_transfers",

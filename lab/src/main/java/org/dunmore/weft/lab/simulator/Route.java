@@ -11,6 +11,7 @@ final class Route {
     boolean blocked;
     long byteCount;
     long droppedByteCount;
+    long dialCount;
     long handshakeCount;
 
     private final EventQueue queue;
@@ -34,6 +35,11 @@ final class Route {
         if (blocked) {
             droppedByteCount += bytes;
             queue.schedule(0, onLost);
+            return;
+        }
+        if (!link.hasCapacity(queue.getNowMicros(), bytes)) {
+            droppedByteCount += bytes;
+            queue.schedule(link.getQueueMicros(queue.getNowMicros()) + link.delayMicros, onLost);
             return;
         }
         byteCount += bytes;

@@ -42,6 +42,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
 
     void dial(long connectionId) {
         id = connectionId;
+        route.dialCount++;
         socket.connect(
                 SYN_TIMEOUT_MICROS,
                 () -> remoteServer.isRunning() ? remoteServer.getProcess().acceptSocket(process.getServer()) : null);
@@ -98,6 +99,13 @@ final class SimulatedConnection implements TcpSocket.Listener {
                 default -> writeHandshake(process.getIdentity().certificate(), SERVER_FLIGHT_BYTES);
             }
         });
+    }
+
+    @Override
+    public void onPartialRecord() {
+        if (secured) {
+            deliverInput(protocol -> protocol.onPartialFrame(id));
+        }
     }
 
     @Override

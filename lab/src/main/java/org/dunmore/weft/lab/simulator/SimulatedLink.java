@@ -1,14 +1,16 @@
 package org.dunmore.weft.lab.simulator;
 
-/** One direction of a link: a FIFO queue with a rate, a delay and random loss, shared by all routes over it. */
+/** One direction of a link: a drop-tail queue with a rate, a delay and random loss, shared by all routes over it. */
 final class SimulatedLink {
     final long bitsPerSecond;
     final long delayMicros;
     final double lossProbability;
 
+    final long maxQueueMicros;
     private long idleMicros;
 
-    SimulatedLink(long bitsPerSecond, long delayMicros, double lossProbability) {
+    SimulatedLink(long bitsPerSecond, long delayMicros, double lossProbability, long maxQueueMicros) {
+        this.maxQueueMicros = maxQueueMicros;
         this.bitsPerSecond = bitsPerSecond;
         this.delayMicros = delayMicros;
         this.lossProbability = lossProbability;
@@ -16,6 +18,10 @@ final class SimulatedLink {
 
     long getQueueMicros(long nowMicros) {
         return Math.max(0, idleMicros - nowMicros);
+    }
+
+    boolean hasCapacity(long nowMicros, int bytes) {
+        return getQueueMicros(nowMicros) + bytes * 8_000_000L / bitsPerSecond <= maxQueueMicros;
     }
 
     /** Queues {@code bytes}, and returns the time until they arrive. */

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.dunmore.weft.lab.network.LinkQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The routes between all servers. Cuts drop packets silently. Byte counts include IP, TCP and TLS overhead. */
 public final class SimulatedNetwork {
     private static final long LOCAL_BITS_PER_SECOND = 1_000_000_000;
     private static final long LOCAL_DELAY_MICROS = 250;
+    private static final long LOCAL_QUEUE_MICROS = 1_000_000;
 
     private final EventQueue queue;
     private final RandomGenerator random;
@@ -31,8 +33,11 @@ public final class SimulatedNetwork {
             long bitsPerSecond,
             int roundTripMillis,
             double lossProbability) {
-        SimulatedLink forward = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability);
-        SimulatedLink backward = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability);
+        long maxQueueMicros = LinkQueue.getMaxBacklogNanos(roundTripMillis, bitsPerSecond / 1e6) / 1000;
+        SimulatedLink forward =
+                new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
+        SimulatedLink backward =
+                new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
         selectRoutes(first, second).forEach(route -> route.link = forward);
         selectRoutes(second, first).forEach(route -> route.link = backward);
     }
@@ -78,10 +83,17 @@ public final class SimulatedNetwork {
                 .sum();
     }
 
-    /** Returns the bytes from {@code sources} to {@code targets} that a cut has dropped. */
+    /** Returns the bytes from {@code sources} to {@code targets} that a cut or a full queue has dropped. */
     public long countDroppedBytes(List<SimulatedServer> sources, List<SimulatedServer> targets) {
         return selectRoutes(sources, targets)
                 .mapToLong(route -> route.droppedByteCount)
+                .sum();
+    }
+
+    /** Returns the TCP connections that {@code sources} have tried to open to {@code targets}. */
+    public long countDials(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+        return selectRoutes(sources, targets)
+                .mapToLong(route -> route.dialCount)
                 .sum();
     }
 
@@ -94,7 +106,7 @@ public final class SimulatedNetwork {
 
     void addServer(SimulatedServer server) {
         serversByAddress.put(server.getAddress(), server);
-        interfaces.add(new SimulatedLink(LOCAL_BITS_PER_SECOND, LOCAL_DELAY_MICROS, 0));
+        interfaces.add(new SimulatedLink(LOCAL_BITS_PER_SECOND, LOCAL_DELAY_MICROS, 0, LOCAL_QUEUE_MICROS));
         routes.add(new ArrayList<>());
         for (SimulatedServer other : serversByAddress.values()) {
             addRoute(server, other);

@@ -22,12 +22,12 @@ final class TcpSocket {
     private static final int MAX_WINDOW_BYTES = 4 << 20;
 
     /** The server's TCP_NOTSENT_LOWAT. */
-    private static final int SEND_BUFFER_BYTES = 16 << 10;
+    private static final int SEND_BUFFER_BYTES = 8 << 10;
 
     private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
     private static final long MIN_TIMEOUT_MICROS = 200_000;
     private static final long MAX_TIMEOUT_MICROS = 120_000_000;
-    private static final long TARGET_QUEUE_MICROS = 50_000;
+
     private static final int MAX_RETRY_COUNT = 15;
 
     /** Receives what happens on a socket. */
@@ -35,6 +35,9 @@ final class TcpSocket {
         void onConnected();
 
         void onRecord(Object payload);
+
+        /** Reports bytes that do not complete a record. */
+        void onPartialRecord();
 
         void onWritten(Object payload);
 
@@ -88,7 +91,9 @@ final class TcpSocket {
     }
 
     int getRoundTripMillis() {
-        return (int) Math.ceilDiv(getRoundTripMicros(), 1000);
+        long now = queue.getNowMicros();
+        return (int) Math.ceilDiv(
+                getRoundTripMicros() + route.link.getQueueMicros(now) + reverseRoute.link.getQueueMicros(now), 1000);
     }
 
     /** Sends a SYN, and again after {@code timeoutMicros}. {@code acceptor} returns null to refuse it. */
@@ -186,7 +191,7 @@ final class TcpSocket {
     private void transmitSegment(Segment segment) {
         int packetCount = Math.ceilDiv(segment.length, PACKET_PAYLOAD_BYTES);
         segment.lost = false;
-        segment.delayed = route.link.getQueueMicros(queue.getNowMicros()) > TARGET_QUEUE_MICROS;
+        segment.delayed = route.link.getQueueMicros(queue.getNowMicros()) > route.link.maxQueueMicros / 2;
         route.transmit(
                 segment.length + packetCount * HEADER_BYTES,
                 () -> receiveSegment(segment, packetCount),
@@ -201,6 +206,7 @@ final class TcpSocket {
             return;
         }
         segment.received = true;
+        long formerOffset = receivedOffset;
         for (Segment next : unacknowledgedSegments) {
             if (!next.received) {
                 break;
@@ -212,6 +218,9 @@ final class TcpSocket {
         int acknowledgementBytes =
                 segment.length >= PACKET_PAYLOAD_BYTES ? packetCount * HEADER_BYTES / 2 : HEADER_BYTES;
         reverseRoute.transmit(acknowledgementBytes, () -> handleAcknowledgement(offset), () -> handleLoss(segment));
+        if (offset > formerOffset && receiver.reading && unreadRecords.element().endOffset > offset) {
+            receiver.listener.onPartialRecord();
+        }
         deliverRecords();
     }
 
@@ -225,7 +234,7 @@ final class TcpSocket {
         }
     }
 
-    /** Grows the window until the link queues and shrinks it from then on, which approximates BBR. */
+    /** Grows the window until the link's queue is half full and shrinks it from then on, which approximates BBR. */
     private void handleAcknowledgement(long offset) {
         if (closed) {
             return;

@@ -25,6 +25,7 @@ class TcpSocketTest {
                 simulation.runUntil(() -> receiver.records.size() == 250, 60_000, receiver.records::toString);
 
         assertThat(receiver.records).isEqualTo(IntStream.range(0, 250).boxed().toList());
+        assertThat(receiver.partialCount).isGreaterThan(250);
         // The payload alone takes 16 s.
         assertThat(elapsedMillis).isBetween(16_500L, 22_000L);
         assertThat(network.countBytes(simulation.selectServers(0), simulation.selectServers(1)))
@@ -91,6 +92,7 @@ class TcpSocketTest {
         final TcpSocket socket;
         final List<Object> records = new ArrayList<>();
         int writtenCount;
+        int partialCount;
         boolean connected;
         boolean reset;
 
@@ -109,6 +111,11 @@ class TcpSocketTest {
         @Override
         public void onRecord(Object payload) {
             records.add(payload);
+        }
+
+        @Override
+        public void onPartialRecord() {
+            partialCount++;
         }
 
         @Override

@@ -38,6 +38,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private long sampleStartNanos = System.nanoTime();
     private boolean secured;
     private boolean closed;
+    /** Whether the current read from the socket has completed a frame. */
+    private boolean frameRead;
 
     PeerConnection(Channel channel, FederationTls tls, boolean outbound, Listener listener) {
         this.channel = channel;
@@ -138,8 +140,17 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (!secured) {
             fail(new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address"));
         } else if (!closed) {
+            frameRead = true;
             listener.onFrame(this, frame);
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (secured && !closed && !frameRead) {
+            listener.onPartialFrame(this);
+        }
+        frameRead = false;
     }
 
     @Override
@@ -183,6 +194,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         void onSecured(PeerConnection connection, ServerCertificate peer, int roundTripMillis);
 
         void onFrame(PeerConnection connection, byte[] frame);
+
+        void onPartialFrame(PeerConnection connection);
 
         void onWritten(PeerConnection connection, int frameBytes);
 

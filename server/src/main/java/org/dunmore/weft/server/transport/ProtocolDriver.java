@@ -227,6 +227,11 @@ public final class ProtocolDriver {
         }
 
         @Override
+        public void onPartialFrame(PeerConnection connection) {
+            deliverInput(() -> protocol.onPartialFrame(connection.getId()));
+        }
+
+        @Override
         public void onWritten(PeerConnection connection, int frameBytes) {
             counters.sentBytes += frameBytes;
             deliverInput(() -> protocol.onWritten(connection.getId(), frameBytes));

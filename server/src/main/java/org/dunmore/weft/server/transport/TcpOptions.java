@@ -23,7 +23,7 @@ public final class TcpOptions {
     /** What the kernel queues ahead of a live event: enough to keep the link full while the event loop imports a pack. */
     private static final double UNSENT_SECONDS = 0.2;
 
-    private static final long MIN_UNSENT_BYTES = 16 << 10;
+    private static final long MIN_UNSENT_BYTES = 8 << 10;
     private static final long MAX_UNSENT_BYTES = 1 << 20;
 
     private TcpOptions() {}

@@ -29,6 +29,7 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
     final EventLoop eventLoop = Sockets.createEventLoop();
     final InetSocketAddress address;
     volatile long writtenBytes;
+    volatile boolean partialFrameSeen;
     volatile long pollDelayMillis = Long.MAX_VALUE;
 
     private final ProtocolDriver driver;
@@ -81,6 +82,11 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
     @Override
     public void onFrame(long connectionId, byte[] frame) {
         frames.add(frame);
+    }
+
+    @Override
+    public void onPartialFrame(long connectionId) {
+        partialFrameSeen = true;
     }
 
     @Override

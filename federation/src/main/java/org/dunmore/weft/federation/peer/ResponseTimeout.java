@@ -1,0 +1,68 @@
+package org.dunmore.weft.federation.peer;
+
+/**
+ * How long the peer of one connection may stay silent. A short timeout replaces a dead neighbor soon. On a congested link
+ * or a busy host it would close working connections, whose replacements add to the load, so it follows the delays seen.
+ */
+final class ResponseTimeout {
+    /** A peer responds within this time even if it has nothing to send. */
+    static final long ACKNOWLEDGE_DELAY_MILLIS = 700;
+
+    private static final long MIN_TIMEOUT_MILLIS = 2500;
+    private static final long MAX_SLACK_MILLIS = 30_000;
+    private static final int SLACK_FACTOR = 3;
+    private static final long JITTER_MILLIS = 100;
+    private static final double SLACK_HALF_LIFE_MILLIS = 20_000;
+
+    // After a heal all rooms reconnect at once, so a new connection over a long round trip may lose several
+    // retransmissions in a row. This slack lasts until the link has shown that it is fast.
+    private static final long INITIAL_SLACK_MILLIS = 15_000;
+    private static final long FAST_LINK_BYTES_PER_SECOND = 100_000;
+
+    private final Peer peer;
+    private final long openedMillis;
+    private long receivedBytes;
+    private long slackMillis;
+    private long lastLateMillis;
+
+    ResponseTimeout(Peer peer, long now) {
+        this.peer = peer;
+        openedMillis = now;
+        recordLateness(peer.getRoundTripMillis(), now);
+    }
+
+    long getMillis(long now) {
+        boolean fast = peer.hasShortRoundTrip()
+                || receivedBytes * 1000 > FAST_LINK_BYTES_PER_SECOND * (now - openedMillis + 1000);
+        long initialSlackMillis = fast ? 0 : computeDecay(INITIAL_SLACK_MILLIS, now - openedMillis);
+        return MIN_TIMEOUT_MILLIS + 4L * peer.getRoundTripMillis() + Math.max(initialSlackMillis, getSlackMillis(now));
+    }
+
+    /** Returns what recent late responses add to the timeout. */
+    long getSlackMillis(long now) {
+        return computeDecay(slackMillis, now - lastLateMillis);
+    }
+
+    void recordFrame(int frameBytes) {
+        receivedBytes += frameBytes;
+    }
+
+    /** Records that a response came {@code delayMillis} after its request. */
+    void recordResponse(long delayMillis, long now) {
+        recordLateness(delayMillis - ACKNOWLEDGE_DELAY_MILLIS, now);
+    }
+
+    private void recordLateness(long roundTripMillis, long now) {
+        long lateMillis = roundTripMillis - 3L * peer.minRoundTripMillis / 2 - JITTER_MILLIS;
+        if (lateMillis > 0) {
+            slackMillis = Math.max(getSlackMillis(now), Math.min(MAX_SLACK_MILLIS, SLACK_FACTOR * lateMillis));
+            lastLateMillis = now;
+        }
+    }
+
+    private static long computeDecay(long slackMillis, long elapsedMillis) {
+        return slackMillis == 0
+                ? 0
+                : (long) (slackMillis * StrictMath.pow(0.5, elapsedMillis / SLACK_HALF_LIFE_MILLIS));
+    }
+}
