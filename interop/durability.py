@@ -9,7 +9,6 @@ which proves durability while the servers are cut off from each other. "all" req
 order. Both continue each server's /sync, which must deliver every expected message exactly once.
 """
 
-import http.client
 import json
 import sys
 import time
@@ -18,32 +17,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from sync_client import Connection
+
 SENDERS_PER_SERVER = 8
 
 
-class Client:
-    """One connection to a server's client API."""
-
-    def __init__(self, url: str, token: str = "") -> None:
-        self.connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=20)
-        self.token = token
-
-    def send_request(self, method: str, path: str, body: object = None) -> Any:
-        try:
-            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
-            payload = None if body is None else json.dumps(body)
-            self.connection.request(method, "/_matrix/client/v3" + path, payload, headers)
-            response = self.connection.getresponse()
-            content = json.load(response)
-        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
-            self.connection.close()
-            raise OSError(f"{method} {path}: {error}") from error
-        if response.status != 200:
-            raise OSError(f"{method} {path}: status {response.status}: {content}")
-        return content
-
-
-def send_messages(client: Client, room_id: str, sender_index: int, deadline: float) -> list[str]:
+def send_messages(client: Connection, room_id: str, sender_index: int, deadline: float) -> list[str]:
     """Repeats each transaction until it is confirmed, and returns the event IDs."""
     event_ids: list[str] = []
     while time.monotonic() < deadline:
@@ -58,7 +37,7 @@ def send_messages(client: Client, room_id: str, sender_index: int, deadline: flo
     return event_ids
 
 
-def sync_messages(client: Client, server: dict[str, Any], timeout_ms: int) -> bool:
+def sync_messages(client: Connection, server: dict[str, Any], timeout_ms: int) -> bool:
     """Appends one response's message IDs to server["synced_ids"], and returns whether it had any event."""
     response = client.send_request("GET", f"/sync?timeout={timeout_ms}&since={urllib.parse.quote(server['since'])}")
     server["since"] = response["next_batch"]
@@ -69,7 +48,7 @@ def sync_messages(client: Client, server: dict[str, Any], timeout_ms: int) -> bo
 
 
 def follow_sync(server: dict[str, Any], deadline: float) -> None:
-    client = Client(server["url"], server["token"])
+    client = Connection(server["url"], server["token"])
     while time.monotonic() < deadline:
         try:
             sync_messages(client, server, 1000)
@@ -82,7 +61,7 @@ def record_sends(record_file: Path, seconds: float, urls: dict[str, str]) -> Non
     room_id = ""
     for url in urls.values():
         registration = {"username": f"user{time.time_ns()}", "auth": {"type": "m.login.dummy"}}
-        client = Client(url, Client(url).send_request("POST", "/register", registration)["access_token"])
+        client = Connection(url, Connection(url).send_request("POST", "/register", registration)["access_token"])
         if room_id:
             client.send_request("POST", f"/join/{room_id}?via={next(iter(urls))}", {})
         else:
@@ -94,7 +73,7 @@ def record_sends(record_file: Path, seconds: float, urls: dict[str, str]) -> Non
     with ThreadPoolExecutor(len(senders) + len(servers)) as executor:
         syncs = executor.map(follow_sync, servers, [deadline] * len(servers))
         futures = [
-            executor.submit(send_messages, Client(server["url"], server["token"]), room_id, index, deadline)
+            executor.submit(send_messages, Connection(server["url"], server["token"]), room_id, index, deadline)
             for index, server in enumerate(senders)
         ]
         for server, future in zip(senders, futures, strict=True):
@@ -103,7 +82,7 @@ def record_sends(record_file: Path, seconds: float, urls: dict[str, str]) -> Non
     record_file.write_text(json.dumps({"room_id": room_id, "servers": servers}))
 
 
-def read_messages(client: Client, room_id: str) -> list[Any]:
+def read_messages(client: Connection, room_id: str) -> list[Any]:
     events: list[Any] = []
     page = {"end": ""}
     while "end" in page:
@@ -119,7 +98,7 @@ def verify_record(record_file: Path, require_all: bool) -> bool:
     histories: set[tuple[str, ...]] = set()
     passed = True
     for server in record["servers"]:
-        client = Client(server["url"], server["token"])
+        client = Connection(server["url"], server["token"])
         events = read_messages(client, record["room_id"])
         history = tuple(event["event_id"] for event in events)
         histories.add(history)

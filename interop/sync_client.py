@@ -4,6 +4,7 @@ import http.client
 import json
 import urllib.parse
 import uuid
+from contextlib import closing
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,7 +13,7 @@ StateMap = dict[tuple[str, str], str]
 REDACTION = "m.room.redaction"
 
 
-class RequestError(Exception):
+class RequestError(OSError):
     def __init__(self, status: int, description: str) -> None:
         super().__init__(f"status {status}: {description}")
         self.status = status
@@ -26,29 +27,53 @@ def is_synthetic(event: Event) -> bool:
     return bool(event.get("unsigned", {}).get("org.dunmore.weft.synthetic"))
 
 
+class Connection:
+    """One connection to a server's client API, which the next request reopens after a failure."""
+
+    def __init__(self, url: str, token: str = "") -> None:
+        self.url = url
+        self.token = token
+        self.http = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=60)
+
+    def send_request(self, method: str, path: str, body: object = None) -> Any:
+        try:
+            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+            self.http.request(method, "/_matrix/client/v3" + path, None if body is None else json.dumps(body), headers)
+            response = self.http.getresponse()
+            content = json.load(response)
+        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+            self.close()
+            raise OSError(f"{self.url} {method} {path}: {error}") from error
+        if response.status != 200:
+            raise RequestError(response.status, f"{self.url} {method} {path}: {content}")
+        return content
+
+    def close(self) -> None:
+        self.http.close()
+
+
 class User:
+    """Each request has its own connection, so a user outlasts restarts and may be shared by threads."""
+
     def __init__(self, url: str, localpart: str) -> None:
-        self.address = urllib.parse.urlsplit(url).netloc
+        self.url = url
         self.token = ""
         account = self.send_request("POST", "/register", {"username": localpart, "auth": {"type": "m.login.dummy"}})
         self.token = account["access_token"]
         self.user_id: str = account["user_id"]
 
     def send_request(self, method: str, path: str, body: object = None) -> Any:
-        connection = http.client.HTTPConnection(self.address, timeout=60)
-        try:
-            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
-            connection.request(method, "/_matrix/client/v3" + path, None if body is None else json.dumps(body), headers)
-            response = connection.getresponse()
-            content = json.load(response)
-        finally:
-            connection.close()
-        if response.status != 200:
-            raise RequestError(response.status, f"{self.address} {method} {path}: {content}")
-        return content
+        with closing(Connection(self.url, self.token)) as connection:
+            return connection.send_request(method, path, body)
 
     def join_room(self, room_id: str, source: "User") -> None:
         self.send_request("POST", f"/join/{room_id}?via={source.user_id.split(':', 1)[1]}", {})
+
+    def list_joined_rooms(self) -> set[str]:
+        return set(self.send_request("GET", "/joined_rooms")["joined_rooms"])
+
+    def leave_room(self, room_id: str) -> None:
+        self.send_request("POST", f"/rooms/{room_id}/leave", {})
 
     def change_membership(self, room_id: str, action: str, target: "User") -> None:
         self.send_request("POST", f"/rooms/{room_id}/{action}", {"user_id": target.user_id})

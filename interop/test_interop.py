@@ -2,12 +2,12 @@
 
 import asyncio
 import json
-import subprocess
-import tempfile
 import unittest
 from pathlib import Path
 
 import nio
+
+from cluster_case import ClusterTestCase
 
 DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_SECONDS = 60
@@ -35,7 +35,7 @@ class JsSdkClient:
     async def start_process(self, url):
         script = DIRECTORY / "dist" / "js-sdk-client.js"
         self.process = await asyncio.create_subprocess_exec(
-            "node", script, url, "sdk", stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            "node", script, url, "sdk", stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
         )
 
     async def stop_process(self):
@@ -100,20 +100,15 @@ class NioClient:
         return [[event.event_id, event.body] for event in events if isinstance(event, nio.RoomMessageText)]
 
 
-class InteropTest(unittest.IsolatedAsyncioTestCase):
-    def run_cluster_command(self, *arguments):
-        subprocess.run([DIRECTORY.parent / "weft", "cluster", *arguments, "--dir", self.directory], check=True)
+class InteropTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
+    server_count = 2
 
     async def asyncSetUp(self):
         asyncio.get_running_loop().set_debug(False)
-        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="weft-interop-")))
-        self.run_cluster_command("up", "--servers", "2")
-        self.addCleanup(self.run_cluster_command, "down")
-        servers = json.loads((self.directory / "cluster.json").read_text())["servers"]
         self.js_sdk = JsSdkClient()
-        await self.js_sdk.start_process(servers[0]["client_url"])
+        await self.js_sdk.start_process(self.servers[0]["client_url"])
         self.addAsyncCleanup(self.js_sdk.stop_process)
-        self.nio = NioClient(servers[1]["client_url"])
+        self.nio = NioClient(self.servers[1]["client_url"])
         self.addAsyncCleanup(self.nio.client.close)
         await self.nio.log_in()
 

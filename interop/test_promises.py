@@ -1,123 +1,15 @@
 """The promises of docs/history.md that a run record cannot show, on real servers that are cut off and killed."""
 
-import json
-import os
 import random
-import subprocess
-import tempfile
-import time
-import unittest
-from pathlib import Path
 
-from sync_client import RequestError, SyncClient, User, is_synthetic, map_bodies
+from cluster_case import SEED, ClusterTestCase, await_convergence, await_event, create_clients, sync_clients, wait_until
+from sync_client import RequestError, SyncClient, map_bodies
 
-WEFT = Path(__file__).resolve().parent.parent / "weft"
-SERVER_COUNT = 3
-CONVERGENCE_SECONDS = 60
-SEED = int(os.environ.get("WEFT_TEST_SEED", "1"))
 SEAL = "org.dunmore.weft.seal"
 BAN_LABEL = "org.dunmore.weft.concurrent_with_ban"
 
 
-def wait_until(description, check_condition):
-    deadline = time.monotonic() + CONVERGENCE_SECONDS
-    while not check_condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"not true after {CONVERGENCE_SECONDS} s: {description}")
-        time.sleep(0.1)
-
-
-def await_event(room_id, event_id, users):
-    for user in users:
-        wait_until(f"{user.user_id} reads {event_id}", lambda: user.find_event(room_id, event_id))
-
-
-def await_convergence(room_id, users):
-    """A message depends on all that its server holds, so the second round covers the merge events of the first."""
-    for _ in range(2):
-        for event_id in [user.send_message(room_id, "barrier") for user in users]:
-            await_event(room_id, event_id, users)
-
-
-def create_clients(users):
-    clients = [SyncClient(user, use_state_after) for user in users for use_state_after in (False, True)]
-    sync_clients(clients)
-    return clients
-
-
-def sync_clients(clients):
-    for client in clients:
-        client.sync_room("")
-
-
-def list_portable_history(user, room_id):
-    """Returns the history without the properties that may differ among servers."""
-    events = user.list_history(room_id)
-    for event in events:
-        for rendering in (event, event["unsigned"].get("redacted_because", {})):
-            for name in ("org.dunmore.weft.arrival_index", "transaction_id"):
-                rendering.get("unsigned", {}).pop(name, None)
-    return events
-
-
-class PromiseTest(unittest.TestCase):
-    urls: list[str]
-    directory: Path
-
-    @classmethod
-    def run_cluster_command(cls, *arguments):
-        subprocess.run([WEFT, "cluster", *arguments, "--dir", cls.directory], check=True, stdout=subprocess.DEVNULL)
-
-    @classmethod
-    def setUpClass(cls):
-        cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="weft-promises-")))
-        cls.run_cluster_command("up", "--servers", str(SERVER_COUNT))
-        cls.addClassCleanup(cls.run_cluster_command, "down")
-        cls.urls = [
-            server["client_url"] for server in json.loads((cls.directory / "cluster.json").read_text())["servers"]
-        ]
-
-    def setUp(self):
-        self.addCleanup(self.run_cluster_command, "heal")
-
-    def restart_servers(self, servers):
-        self.run_cluster_command("kill", servers)
-        self.run_cluster_command("start", servers)
-
-    def register_users(self, role):
-        """Returns one new user on each server."""
-        return [User(url, f"{self._testMethodName}_{role}") for url in self.urls]
-
-    def create_public_room(self, users, levels=None):
-        override = {"users": {user.user_id: level for user, level in (levels or {}).items()}}
-        request = {"preset": "public_chat", "power_level_content_override": override}
-        room_id = users[0].send_request("POST", "/createRoom", request)["room_id"]
-        for user in users[1:]:
-            user.join_room(room_id, users[0])
-        await_convergence(room_id, users)
-        return room_id
-
-    def assert_consistency(self, room_id, observers, clients):
-        """All servers serve one state and history; each joined client holds that state and shows nothing erased."""
-        state = observers[0].get_state(room_id)
-        history = list_portable_history(observers[0], room_id)
-        for observer in observers[1:]:
-            self.assertEqual(observer.get_state(room_id), state)
-            self.assertEqual(list_portable_history(observer, room_id), history)
-        members = observers[0].send_request("GET", f"/rooms/{room_id}/joined_members")["joined"]
-        for client in clients:
-            description = f"{client.user.user_id}, use_state_after={client.use_state_after}"
-            room = client.sync_room(room_id)
-            self.assertEqual(room.section == "join", client.user.user_id in members, description)
-            if client.user in observers:
-                self.assertEqual(room.state, state, description)
-                self.assertEqual(room.map_bodies().items() - map_bodies(history).items(), set(), description)
-                event_ids = [event["event_id"] for event in room.timeline if not is_synthetic(event)]
-                self.assertEqual(len(event_ids), len(set(event_ids)), description)
-            elif room.section == "join":
-                self.assertEqual(room.state.items() & state.items(), state.items(), description)
-        return history
-
+class PromiseTest(ClusterTestCase):
     def test_history_visibility_across_split(self):
         observers, readers = self.register_users("observer"), self.register_users("reader")
         author, reader, outsider = observers[0], readers[1], readers[2]
@@ -262,7 +154,7 @@ class PromiseTest(unittest.TestCase):
                     self.assertIn(error.status, (403, 404), error)
                 generator.choice(clients).sync_once()
                 if index == 150:
-                    self.restart_servers(str(generator.randrange(SERVER_COUNT)))
+                    self.restart_servers(str(generator.randrange(self.server_count)))
         await_convergence(room_id, observers)
 
         history = self.assert_consistency(room_id, observers, clients)

@@ -1,7 +1,7 @@
 const MAX_LISTED_VIOLATIONS_PER_CHECK = 10;
 
 /** The promise of docs/promises.md that each check tests. docs/checker.md describes the checks. */
-export const PROMISES = Object.freeze({
+const PROMISES = Object.freeze({
   record: "-",
   certificate: "P5",
   event_encoding: "P5",

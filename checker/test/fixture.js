@@ -8,7 +8,7 @@ import { gzipSync } from "node:zlib";
 const ZERO_ID = Buffer.alloc(32);
 
 export const computeHash = (bytes) => hash("sha256", bytes, "buffer");
-export const sortByBytes = (events) => events.toSorted((first, second) => Buffer.compare(first.id, second.id));
+const sortByBytes = (events) => events.toSorted((first, second) => Buffer.compare(first.id, second.id));
 
 function encodeDer(tag, ...parts) {
   const body = Buffer.concat(parts.map((part) => Buffer.from(part)));
