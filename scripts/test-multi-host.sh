@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs a scenario (by default smoke) on two hosts, which are network namespaces with no route to anywhere else.
+# Further arguments are options of "scenario run".
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
 scenario=${1-scenarios/smoke.json}
@@ -26,7 +27,7 @@ for index in 0 1; do
 done
 for index in 0 1; do
   nsenter "--net=/run/netns/$prefix-$index" ./weft scenario run "$scenario" --report "$directory/$index.json" \
-    --hosts 198.18.0.1,198.18.0.2 --host-index "$index" &
+    --hosts 198.18.0.1,198.18.0.2 --host-index "$index" "${@:2}" &
   pids+=($!)
 done
 for index in 0 1; do

@@ -49,6 +49,9 @@ public final class ClusterSpec {
     /** This host's index in {@link #hosts}. */
     public int hostIndex;
 
+    /** Whether host 0 runs no servers. */
+    public boolean hasDedicatedCoordinator;
+
     /** Whether cuts use a TCP proxy, which needs no root but hides loss and slow start. Only for the demo. */
     public boolean useProxy;
 
@@ -56,7 +59,9 @@ public final class ClusterSpec {
     void validate() {
         int maxServers = useProxy
                 ? ProxyNetwork.MAX_SERVERS
-                : hosts.isEmpty() ? NamespaceNetwork.MAX_SERVERS : hosts.size() * MultiHostNetwork.MAX_SERVERS_PER_HOST;
+                : hosts.isEmpty()
+                        ? NamespaceNetwork.MAX_SERVERS
+                        : countServerHosts() * MultiHostNetwork.MAX_SERVERS_PER_HOST;
         require(serverCount >= 1 && serverCount <= maxServers, "%d servers, expected 1 to %d", serverCount, maxServers);
         require(
                 hostIndex >= 0 && hostIndex < Math.max(1, hosts.size()),
@@ -86,7 +91,12 @@ public final class ClusterSpec {
 
     /** Returns the index of the host that runs a server. Hosts run contiguous blocks of nearly equal size. */
     public int getHostIndexOf(int serverIndex) {
-        return serverIndex * Math.max(1, hosts.size()) / serverCount;
+        return (hasDedicatedCoordinator ? 1 : 0) + serverIndex * countServerHosts() / serverCount;
+    }
+
+    /** Returns the number of hosts that run servers. */
+    public int countServerHosts() {
+        return Math.max(1, hosts.size()) - (hasDedicatedCoordinator ? 1 : 0);
     }
 
     /** Returns the indexes of the servers that run on this host, ascending. */

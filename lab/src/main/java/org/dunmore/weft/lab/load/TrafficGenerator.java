@@ -85,14 +85,14 @@ public final class TrafficGenerator {
         }
     }
 
-    /** Returns when the honest servers among {@code servers} have confirmed this host's share of the messages. */
-    public void fillRooms(String className, Set<Integer> servers, long messageCount, double rate) {
+    /** Returns a task that waits until the honest ones of {@code servers} have confirmed this host's messages. */
+    public Runnable startFill(String className, Set<Integer> servers, long messageCount, double rate) {
         Population population = accounts.getPopulation();
         List<Population.Room> rooms = population.rooms().stream()
                 .filter(room -> room.className().equals(className))
                 .toList();
         IntPredicate isSelected = server -> servers.contains(server) && population.isHonest(server);
-        new Schedule(EventSender.Source.FILL, rooms, isSelected, rate, messageCount).awaitCompletion();
+        return new Schedule(EventSender.Source.FILL, rooms, isSelected, rate, messageCount)::awaitCompletion;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // trackSend records every failure.

@@ -29,6 +29,7 @@ public final class MultiHostNetwork implements Network {
     private static final int FIRST_SOURCE_PORT = 32768;
     private static final int SOURCE_PORT_COUNT = 32000;
     private static final int FIRST_GROUP_ID = 50000;
+    private static final String INPUT_CHAIN = "chain input { type filter hook input priority 0; }\n";
 
     private final List<String> hostAddresses;
     private final int hostIndex;
@@ -51,7 +52,8 @@ public final class MultiHostNetwork implements Network {
         this.hostAddresses = hostAddresses;
         this.hostIndex = hostIndex;
         hostIndexes = IntStream.range(0, serverCount).map(getHostIndex).toArray();
-        sourcePortsPerServer = SOURCE_PORT_COUNT / Math.ceilDiv(serverCount, hostAddresses.size());
+        int serverHostCount = hostIndexes[serverCount - 1] - hostIndexes[0] + 1;
+        sourcePortsPerServer = SOURCE_PORT_COUNT / Math.ceilDiv(serverCount, serverHostCount);
         table = new FirewallTable(enterHostCommand, "weft_host_" + hostIndex);
     }
 
@@ -62,6 +64,13 @@ public final class MultiHostNetwork implements Network {
                 .filter(index -> hostIndexes[index] == hostIndex)
                 .boxed()
                 .collect(Collectors.toSet());
+        table.delete();
+        table.create(indexes, INPUT_CHAIN + (indexes.isEmpty() ? "" : buildServerChains(indexes)));
+        setRules(List.of(), List.of());
+    }
+
+    /** Returns the chains that translate the source ports of this host's servers and count their bytes. */
+    private String buildServerChains(Set<Integer> indexes) {
         String translations = indexes.stream()
                 .map(index -> "meta skgid %d tcp dport %s snat to %s:%s\n"
                         .formatted(FIRST_GROUP_ID + index, FEDERATION_PORTS, getHost(index), formatSourcePorts(index)))
@@ -70,9 +79,7 @@ public final class MultiHostNetwork implements Network {
                 + FirewallTable.formatCounterMap(indexes, this::formatSourcePorts);
         String countAcceptor = "counter name ct reply proto-src "
                 + FirewallTable.formatCounterMap(indexes, this::formatFederationPort);
-        table.delete();
-        table.create(indexes, """
-                chain input { type filter hook input priority 0; }
+        return """
                 chain translated { type nat hook postrouting priority 99;
                 %1$s}
                 chain received { type filter hook input priority 1;
@@ -83,8 +90,7 @@ public final class MultiHostNetwork implements Network {
                 ip saddr %2$s meta l4proto tcp ct direction original %3$s
                 ip saddr %2$s meta l4proto tcp ct direction reply %4$s
                 }
-                """.formatted(translations, hostAddresses.get(hostIndex), countDialler, countAcceptor));
-        setRules(List.of(), List.of());
+                """.formatted(translations, hostAddresses.get(hostIndex), countDialler, countAcceptor);
     }
 
     private String getHost(int serverIndex) {

@@ -36,10 +36,15 @@ final class AdminClient implements AutoCloseable {
         return openResponse(server, createRequest(server, getRoomPath(roomId) + "/export"));
     }
 
-    void createUser(ServerEndpoint server, String username, String password) throws IOException, InterruptedException {
-        ObjectNode body = MatrixClient.createObject().put("username", username).put("password", password);
-        openResponse(server, createRequest(server, "/users").POST(HttpRequest.BodyPublishers.ofString(body.toString())))
-                .close();
+    /** Resets the password of the account, or creates the account if the server has none. */
+    void setPassword(ServerEndpoint server, String username, String password) throws IOException, InterruptedException {
+        HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofString(
+                MatrixClient.createObject().put("username", username).put("password", password).toString());
+        try {
+            openResponse(server, createRequest(server, "/users/reset_password").POST(body)).close();
+        } catch (FileNotFoundException _) {
+            openResponse(server, createRequest(server, "/users").POST(body)).close();
+        }
     }
 
     private static String getRoomPath(String roomId) {

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.Zstd;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -81,14 +82,17 @@ final class HostCoordinator implements AutoCloseable {
         return Long.toString(clock.getMicros()).getBytes(UTF_8);
     }
 
-    /** Returns the JSON array of all hosts' values, which completes when the last host has added its own. */
+    /**
+     * Returns the JSON array of all hosts' values, which completes when the last host has added its own. It is
+     * compressed, because every host receives it while a heal is measured.
+     */
     private synchronized CompletableFuture<byte[]> addValue(int host, String json) {
         CompletableFuture<byte[]> result = barrier;
         if (values.put(host, json) != null) {
             abortRun("two runners have --host-index " + host);
         }
         if (values.size() == hostCount
-                && result.complete(("[" + String.join(",", values.values()) + "]").getBytes(UTF_8))) {
+                && result.complete(Zstd.compress(("[" + String.join(",", values.values()) + "]").getBytes(UTF_8)))) {
             values.clear();
             barrier = new CompletableFuture<>();
         }

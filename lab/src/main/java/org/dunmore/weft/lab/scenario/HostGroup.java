@@ -1,5 +1,8 @@
 package org.dunmore.weft.lab.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -86,7 +89,8 @@ final class HostGroup implements AutoCloseable {
 
     private void sampleClock() throws IOException {
         long startMicros = clock.getLocalMicros();
-        long remoteMicros = Long.parseLong(sendRequest("clock", BodyPublishers.noBody(), CLOCK_TIMEOUT));
+        long remoteMicros =
+                Long.parseLong(new String(sendRequest("clock", BodyPublishers.noBody(), CLOCK_TIMEOUT), UTF_8));
         long endMicros = clock.getLocalMicros();
         clockSamples.add(new ClockSample(endMicros - startMicros, remoteMicros - (startMicros + endMicros) / 2));
         if (clockSamples.size() > CLOCK_SAMPLE_COUNT) {
@@ -116,9 +120,9 @@ final class HostGroup implements AutoCloseable {
             return List.of(value);
         }
         JsonMapper mapper = JsonMapper.shared();
-        String json =
+        byte[] compressedJson =
                 sendRequest("gather", BodyPublishers.ofByteArray(mapper.writeValueAsBytes(value)), BARRIER_TIMEOUT);
-        return mapper.readerForListOf(type).readValue(json);
+        return mapper.readerForListOf(type).readValue(Zstd.decompress(compressedJson));
     }
 
     /** Returns the concatenation of all hosts' {@code elements}. */
@@ -143,14 +147,14 @@ final class HostGroup implements AutoCloseable {
         }
     }
 
-    private String sendRequest(String path, BodyPublisher body, Duration timeout) throws IOException {
+    private byte[] sendRequest(String path, BodyPublisher body, Duration timeout) throws IOException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + path))
                 .timeout(timeout)
                 .POST(body)
                 .build();
-        HttpResponse<String> response;
+        HttpResponse<byte[]> response;
         try {
-            response = client.send(request, HttpResponse.BodyHandlers.ofString());
+            response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
         } catch (IOException exception) {
             throw new IOException("host 0 did not answer " + request.uri() + ": " + exception, exception);
         } catch (InterruptedException _) {
@@ -158,7 +162,7 @@ final class HostGroup implements AutoCloseable {
             throw new InterruptedIOException("interrupted while waiting for " + request.uri());
         }
         if (response.statusCode() != 200) {
-            throw new IOException(response.body());
+            throw new IOException(new String(response.body(), UTF_8));
         }
         return response.body();
     }

@@ -76,13 +76,24 @@ final class RunCommand implements Callable<Integer> {
             description = "Host 0's port for the other runners (default: 9100).")
     private int barrierPort = 9100;
 
+    @Option(names = "--dedicated-coordinator", description = "Host 0 runs no servers.")
+    private boolean hasDedicatedCoordinator;
+
+    @Option(
+            names = "--no-checker",
+            description = "Do not read the rooms back or run the checker. Awaits still compare digests.")
+    private boolean skipsChecker;
+
+    @Option(names = "--concurrent-fills", description = "Run consecutive fill steps at the same time.")
+    private boolean runsFillsConcurrently;
+
     @Option(names = "--external-links", description = "The network between the hosts provides the scenario's links.")
     private boolean externalLinks;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = readScenario();
-        int syncClientsPerServer = parseSyncClients();
+        ScenarioRun.Options options = new ScenarioRun.Options(parseSyncClients(), runsFillsConcurrently, !skipsChecker);
 
         Checker checker = Checker.findChecker();
         Files.createDirectories(requireNonNull(reportFile.toAbsolutePath().getParent()));
@@ -90,7 +101,7 @@ final class RunCommand implements Callable<Integer> {
         Path directory = Files.createTempDirectory("weft-run-");
         System.out.println("run directory " + directory);
 
-        ObjectNode report = runScenario(scenario, checker, directory, syncClientsPerServer);
+        ObjectNode report = runScenario(scenario, checker, directory, options);
         if (scenario.cluster().hostIndex == 0) {
             JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(reportFile, report);
         }
@@ -114,16 +125,17 @@ final class RunCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--hosts needs --host-index, an index into its list, and --host-index needs --hosts");
         }
-        if (hosts.size() > spec.serverCount) {
-            throw new IllegalArgumentException(
-                    "--hosts has " + hosts.size() + " hosts for " + spec.serverCount + " servers");
+        spec.hosts = hosts;
+        spec.hasDedicatedCoordinator = hasDedicatedCoordinator;
+        if (spec.countServerHosts() < 1 || spec.countServerHosts() > spec.serverCount) {
+            throw new IllegalArgumentException("--hosts and --dedicated-coordinator leave %d hosts for %d servers"
+                    .formatted(spec.countServerHosts(), spec.serverCount));
         }
         if (!spec.links.isEmpty() && hosts.isEmpty() == externalLinks) {
             throw new IllegalArgumentException(
                     "the scenario has 'links': with --hosts, shape the network between the hosts and pass --external-links; without, omit it");
         }
         spec.links = externalLinks ? List.of() : spec.links;
-        spec.hosts = hosts;
         spec.hostIndex = Math.max(0, hostIndex);
         spec.pinToOneCore = pinCores;
         spec.jvmOptions = jvmOptions;
@@ -138,16 +150,18 @@ final class RunCommand implements Callable<Integer> {
         return syncClients.equals("all") ? Integer.MAX_VALUE : Integer.parseInt(syncClients);
     }
 
-    private ObjectNode runScenario(Scenario scenario, Checker checker, Path directory, int syncClientsPerServer)
+    private ObjectNode runScenario(Scenario scenario, Checker checker, Path directory, ScenarioRun.Options options)
             throws IOException, InterruptedException {
         ClusterSpec spec = scenario.cluster();
         RunClock clock = new RunClock();
         try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, clock)) {
             group.connectToCoordinator();
             try {
-                String settings = scenario.source() + " " + hosts;
+                String settings = List.of(
+                                scenario.source(), hosts, hasDedicatedCoordinator, options)
+                        .toString();
                 if (Set.copyOf(group.gatherValues(settings, String.class)).size() > 1) {
-                    throw new IllegalArgumentException("the hosts have different scenario files or --hosts");
+                    throw new IllegalArgumentException("the hosts have different scenario files or options");
                 }
                 long startMicros = group.awaitBarrier();
                 ObjectNode report;
@@ -158,14 +172,16 @@ final class RunCommand implements Callable<Integer> {
                     RunContext context = new RunContext(scenario, cluster, group, clock, accounts, admin);
                     context.printProgress("started " + spec.listLocalIndexes().size() + " servers");
                     try {
-                        report = new ScenarioRun(context, directory).runScenario(startMicros, syncClientsPerServer);
+                        report = new ScenarioRun(context, directory).runScenario(startMicros, options);
                     } catch (IllegalStateException | CompletionException exception) {
                         String crashes = String.join("\n", cluster.describeCrashes());
                         throw new IOException((exception.getMessage() + "\n" + crashes).strip(), exception);
                     }
                 }
+                if (options.runsChecker()) {
                 System.out.println("checking the promises");
                 Checker.addFindings(group.gatherValues(checker.checkRun(directory), ObjectNode.class), report);
+                }
                 return report;
             } catch (IOException | RuntimeException exception) {
                 group.reportFailure(exception);

@@ -28,9 +28,15 @@ final class RunReport {
     private final List<AwaitReport> awaits = new ArrayList<>();
     private final List<JsonNode> idleWaits = new ArrayList<>();
     private final List<JsonNode> violations = new ArrayList<>();
+    private final List<Map<LatencyRecorder.Metric, Histogram>> stepLatencies = new ArrayList<>();
 
     RunReport(RunContext context) {
         this.context = context;
+    }
+
+    /** Adds this host's latency samples of the next step. */
+    void addStepLatencies(Map<LatencyRecorder.Metric, Histogram> samples) {
+        stepLatencies.add(samples);
     }
 
     void addAwait(AwaitReport await) {
@@ -71,6 +77,7 @@ final class RunReport {
         }
         json.set("confirm_latency_ms", gatherLatencies(latencies, LatencyRecorder.Metric.CONFIRM));
         json.set("delivery_latency_ms", gatherLatencies(latencies, LatencyRecorder.Metric.DELIVERY));
+        json.set("step_latency_ms", gatherStepLatencies());
         putUsage(json, totals.stream().map(HostTotals::usage).toList());
         ObjectNode sendCounts = json.putObject("send_counts");
         totals.forEach(host -> new TreeMap<>(host.sendCounts)
@@ -123,6 +130,12 @@ final class RunReport {
                                 .max()
                                 .orElseThrow()))
                 .put(
+                        "host_steal_percent",
+                        roundValue(hosts.stream()
+                                .mapToDouble(UsageMeter.Usage::hostStealPercent)
+                                .max()
+                                .orElseThrow()))
+                .put(
                         "runner_cpu_seconds",
                         roundValue(hosts.stream()
                                 .mapToDouble(UsageMeter.Usage::runnerCpuSeconds)
@@ -144,29 +157,49 @@ final class RunReport {
                         .put("max", roundValue(sorted.getLast()));
     }
 
-    /** A phase without samples has null percentiles. */
     private ObjectNode gatherLatencies(LatencyRecorder latencies, LatencyRecorder.Metric metric) throws IOException {
         ObjectNode json = MatrixClient.createObject();
         for (LatencyRecorder.Phase phase : LatencyRecorder.Phase.values()) {
-            Histogram local = latencies.getHistogram(metric, phase).copy();
-            ByteBuffer buffer = ByteBuffer.allocate(local.getNeededByteBufferCapacity());
-            int length = local.encodeIntoCompressedByteBuffer(buffer);
-            Histogram total = new Histogram(local.getNumberOfSignificantValueDigits());
-            for (byte[] encoded : context.hosts().gatherValues(Arrays.copyOf(buffer.array(), length), byte[].class)) {
-                try {
-                    total.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), 0));
-                } catch (DataFormatException exception) {
-                    throw new IOException("a host sent a malformed latency histogram", exception);
+            json.set(
+                    phase.name().toLowerCase(Locale.ROOT),
+                    gatherPercentiles(latencies.getHistogram(metric, phase).copy()));
+        }
+        return json;
+    }
+
+    /** Returns the latencies of the steps that have samples, by step index. */
+    private ObjectNode gatherStepLatencies() throws IOException {
+        ObjectNode json = MatrixClient.createObject();
+        for (int step = 0; step < stepLatencies.size(); step++) {
+            for (var entry : stepLatencies.get(step).entrySet()) {
+                ObjectNode figures = gatherPercentiles(entry.getValue());
+                if (figures.required("count").asLong() > 0) {
+                    json.withObjectProperty(Integer.toString(step))
+                            .set(entry.getKey().name().toLowerCase(Locale.ROOT), figures);
                 }
-            }
-            ObjectNode figures =
-                    json.putObject(phase.name().toLowerCase(Locale.ROOT)).put("count", total.getTotalCount());
-            for (int percentile : new int[] {50, 99, 100}) {
-                Double millis =
-                        total.getTotalCount() == 0 ? null : roundValue(total.getValueAtPercentile(percentile) / 1e3);
-                figures.put(percentile == 100 ? "max" : "p" + percentile, millis);
             }
         }
         return json;
+    }
+
+    /** Merges the histograms of all hosts. Without samples the percentiles are null. */
+    private ObjectNode gatherPercentiles(Histogram local) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(local.getNeededByteBufferCapacity());
+        int length = local.encodeIntoCompressedByteBuffer(buffer);
+        Histogram total = new Histogram(local.getNumberOfSignificantValueDigits());
+        for (byte[] encoded : context.hosts().gatherValues(Arrays.copyOf(buffer.array(), length), byte[].class)) {
+            try {
+                total.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), 0));
+            } catch (DataFormatException exception) {
+                throw new IOException("a host sent a malformed latency histogram", exception);
+            }
+        }
+        ObjectNode figures = MatrixClient.createObject().put("count", total.getTotalCount());
+        for (int percentile : new int[] {50, 99, 100}) {
+            Double millis =
+                    total.getTotalCount() == 0 ? null : roundValue(total.getValueAtPercentile(percentile) / 1e3);
+            figures.put(percentile == 100 ? "max" : "p" + percentile, millis);
+        }
+        return figures;
     }
 }

@@ -32,6 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One host's part of a run on a started cluster: set-up, steps, audit and the run record. */
 final class ScenarioRun {
+    record Options(int syncClientsPerServer, boolean runsFillsConcurrently, boolean runsChecker) {}
+
     private final RunContext context;
     private final Path runDirectory;
     private final Path hostDirectory;
@@ -45,7 +47,7 @@ final class ScenarioRun {
     }
 
     /** Returns the report without the checker's violations. The run directory then holds this host's record. */
-    ObjectNode runScenario(long startMicros, int syncClientsPerServer) throws IOException {
+    ObjectNode runScenario(long startMicros, Options options) throws IOException {
         Scenario scenario = context.scenario();
         Accounts accounts = context.accounts();
         RunClock clock = context.clock();
@@ -75,11 +77,11 @@ final class ScenarioRun {
             executor = new StepExecutor(
                     context, new StepExecutor.Clients(traffic, syncClients, ledger, latencies, gapMeter), report);
             try (syncClients) {
-                syncClients.startClients(syncClientsPerServer);
+                syncClients.startClients(options.syncClientsPerServer);
                 setupSeconds = RunContext.convertToSeconds(context.hosts().awaitBarrier() - startMicros);
                 context.printProgress("set-up took " + setupSeconds + " s");
                 UsageMeter meter = new UsageMeter(context);
-                executor.executeSteps();
+                executor.executeSteps(options.runsFillsConcurrently);
                 totals = new RunReport.HostTotals(
                         addLifetimePeaks(meter.finishMeasurement()),
                         sender.getOutcomeCounts(),
@@ -87,7 +89,8 @@ final class ScenarioRun {
                         context.hosts().getClockErrorMicros());
                 context.printProgress("reading the rooms back");
                 RunAudit audit = new RunAudit(context, table, hostDirectory);
-                List<List<List<Integer>>> roomGroups = context.findRoomGroups(executor.getTopology());
+                List<List<List<Integer>>> roomGroups =
+                        options.runsChecker ? context.findRoomGroups(executor.getTopology()) : List.of();
                 problems.addAll(audit.recordRooms(roomGroups));
                 finalGroups = audit.removeLostGroups(roomGroups, executor.getReplacedDisks());
             }
@@ -112,7 +115,7 @@ final class ScenarioRun {
         List<Double> peaks = context.accounts().listHonestLocalServers().stream()
                 .map(server -> requireNonNull(servers.get(server)).peakRssMib())
                 .toList();
-        return new UsageMeter.Usage(usage.cpuSeconds(), peaks, usage.hostCpuPercent(), usage.runnerCpuSeconds());
+        return new UsageMeter.Usage(usage.cpuSeconds(), peaks, usage.hostCpuPercent(), usage.hostStealPercent(), usage.runnerCpuSeconds());
     }
 
     private void writeRunFile(StepExecutor executor, List<List<List<Integer>>> finalGroups, JsonNode clockErrorMs) {

@@ -55,6 +55,8 @@ final class StepExecutor {
     private final RunClock clock;
     private final List<JsonNode> stepRecords = new ArrayList<>();
     private final Set<Integer> replacedDisks = new HashSet<>();
+    private final List<Runnable> fillWaiters = new ArrayList<>();
+    private final StepLatencies stepLatencies;
     private Topology topology;
     private @Nullable HealClock healClock;
     private long lastCutOrHealMicros;
@@ -71,6 +73,7 @@ final class StepExecutor {
         this.report = report;
         cluster = context.cluster();
         clock = context.clock();
+        stepLatencies = new StepLatencies(clients.latencies);
         topology = new Topology(context.scenario().population());
     }
 
@@ -92,7 +95,7 @@ final class StepExecutor {
     }
 
     /** Runs the steps until the last, or until an await times out. */
-    void executeSteps() throws IOException {
+    void executeSteps(boolean runsFillsConcurrently) throws IOException {
         List<Step> steps = context.scenario().steps();
         int lastZeroLoadIndex = steps.lastIndexOf(new Step.Load(0));
         long startMicros = context.hosts().awaitBarrier();
@@ -111,11 +114,18 @@ final class StepExecutor {
                 case Step.Cut cut -> cutNetwork(cut);
                 case Step.Block block -> blockPairs(block);
                 case Step.Heal _ -> healNetwork();
-                case Step.Fill fill -> fillRooms(fill);
+                case Step.Fill fill -> {
+                    startFill(fill);
+                    boolean isNextStepFill = index + 1 < steps.size() && steps.get(index + 1) instanceof Step.Fill;
+                    if (!runsFillsConcurrently || !isNextStepFill) {
+                        awaitFills();
+                    }
+                }
                 case Step.ServerFault fault -> applyFault(fault);
                 case Step.AwaitConvergence await -> hasTimedOut = !awaitConvergence(index, startMicros, await);
             }
             long endMicros = context.hosts().awaitBarrier();
+            report.addStepLatencies(stepLatencies.takeSamples());
             if (steps.get(index) instanceof Step.Cut || steps.get(index) instanceof Step.Heal) {
                 lastCutOrHealMicros = endMicros;
             }
@@ -216,11 +226,16 @@ final class StepExecutor {
         isCountingCutBytes = false;
     }
 
-    private void fillRooms(Step.Fill fill) {
+    private void startFill(Step.Fill fill) {
         Set<Integer> servers =
                 fill.servers().stream().filter(topology::isRunning).collect(Collectors.toSet());
         clients.syncClients.setPollDelayMs(clients.traffic.isLoadRunning() ? 0 : FILL_POLL_DELAY_MS);
-        clients.traffic.fillRooms(fill.roomClass(), servers, fill.messageCount(), fill.rate());
+        fillWaiters.add(clients.traffic.startFill(fill.roomClass(), servers, fill.messageCount(), fill.rate()));
+    }
+
+    private void awaitFills() {
+        fillWaiters.forEach(Runnable::run);
+        fillWaiters.clear();
         clients.syncClients.setPollDelayMs(0);
     }
 
@@ -276,7 +291,7 @@ final class StepExecutor {
             for (int user : context.scenario().population().listUsersOf(server)) {
                 if (!accounts.getClient(user).checkLogin().join()) {
                     String password = UUID.randomUUID().toString();
-                    context.admin().createUser(accounts.getServer(server), Accounts.getUsername(user), password);
+                    context.admin().setPassword(accounts.getServer(server), Accounts.getUsername(user), password);
                     accounts.logInUser(user, password);
                 }
             }

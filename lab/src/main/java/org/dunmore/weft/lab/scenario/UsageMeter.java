@@ -19,9 +19,9 @@ final class UsageMeter {
     private static final int RSS_SAMPLE_INTERVAL_MS = 250;
 
     /** Lists have one element for each honest server of the host. */
-    record Usage(List<Double> cpuSeconds, List<Double> peakRssMib, double hostCpuPercent, double runnerCpuSeconds) {}
+    record Usage(List<Double> cpuSeconds, List<Double> peakRssMib, double hostCpuPercent, double hostStealPercent, double runnerCpuSeconds) {}
 
-    private record HostTicks(long idle, long total) {}
+    private record HostTicks(long busy, long steal, long total) {}
 
     private final RunContext context;
     private final Map<Integer, ResourceUsage> initialUsage;
@@ -50,6 +50,7 @@ final class UsageMeter {
         isFinished = true;
         Map<Integer, ResourceUsage> usage = sampleUsage();
         HostTicks ticks = readHostTicks();
+        double percentPerTick = 100.0 / Math.max(1, ticks.total - initialTicks.total);
         List<Integer> servers = context.accounts().listHonestLocalServers();
         return new Usage(
                 servers.stream()
@@ -59,9 +60,8 @@ final class UsageMeter {
                 servers.stream()
                         .map(server -> peakRssMib.getOrDefault(server, 0.0))
                         .toList(),
-                ticks.total == initialTicks.total
-                        ? 0
-                        : 100 - 100.0 * (ticks.idle - initialTicks.idle) / (ticks.total - initialTicks.total),
+                percentPerTick * (ticks.busy - initialTicks.busy),
+                percentPerTick * (ticks.steal - initialTicks.steal),
                 readRunnerCpuSeconds() - initialRunnerSeconds);
     }
 
@@ -85,7 +85,8 @@ final class UsageMeter {
                     .limit(8)
                     .mapToLong(Long::parseLong)
                     .toArray();
-            return new HostTicks(ticks[3] + ticks[4], Arrays.stream(ticks).sum());
+            long total = Arrays.stream(ticks).sum();
+return new HostTicks(total - ticks[3] - ticks[4], ticks[7], total);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
