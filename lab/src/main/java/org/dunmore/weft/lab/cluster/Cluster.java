@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -205,13 +206,20 @@ public final class Cluster implements AutoCloseable {
     }
 
     private void applyRules() throws IOException {
-        network.setRules(listDroppedFlows(), state.counted);
+        List<Flow> dropped = new ArrayList<>(listDroppedFlows());
+        if (!state.poweredOff.isEmpty()) {
+            Flow flow = new Flow(
+                    state.poweredOff,
+                    Set.copyOf(IntStream.range(0, servers.size()).boxed().toList()));
+            dropped.addAll(List.of(flow, flow.reverse()));
+        }
+        network.setRules(dropped, state.counted);
         saveState();
     }
 
     /**
-     * Returns the IP bytes that this host's servers received across the last healed cut since its heal. A later cut or
-     * block restarts the count.
+     * Returns the IP bytes that this host's servers received across the last healed cut since its heal. A later cut,
+     * block, power loss or start after one restarts the count.
      */
     public long readCutBytes() throws IOException {
         return network.readCountedBytes();
@@ -222,6 +230,24 @@ public final class Cluster implements AutoCloseable {
         return network.readServerBytes();
     }
 
+    /**
+     * Stops the processes, discards their unsynced writes and drops their packets until they are started. Call {@link
+     * #killServers} once every host has done this, so that no peer sees a connection close.
+     */
+    public synchronized void powerOffServers(Set<Integer> indexes) throws IOException {
+        pauseServers(indexes);
+        for (int index : filterLocal(indexes)) {
+            files.getLoopDisk(index).shutDownFileSystem();
+        }
+        state.poweredOff.addAll(indexes);
+        applyRules();
+    }
+
+    /** Returns whether one of {@code indexes} lost power and has not been started. */
+    public synchronized boolean isAnyPoweredOff(Set<Integer> indexes) {
+        return !Collections.disjoint(indexes, state.poweredOff);
+    }
+
     /** Sends SIGKILL and waits for the exits. */
     public synchronized void killServers(Set<Integer> indexes) throws IOException {
         List<Integer> started =
@@ -229,11 +255,20 @@ public final class Cluster implements AutoCloseable {
         started.forEach(index -> state.pastUsage.put(index, readUsage(index)));
         signalServers(indexes, "KILL", process -> !process.checkRunning());
         started.forEach(state.processes::remove);
+        for (int index : filterLocal(indexes)) {
+            if (state.poweredOff.contains(index)) {
+                files.getLoopDisk(index).unmountFileSystem();
+                files.getLoopDisk(index).mountFileSystem();
+            }
+        }
         saveState();
     }
 
     /** Starts those that are not running, and returns when they serve. */
     public synchronized void startServers(Set<Integer> indexes) throws IOException {
+        if (state.poweredOff.removeAll(indexes)) {
+            applyRules();
+        }
         Deque<Integer> waiting = new ArrayDeque<>(filterLocal(indexes));
         waiting.removeIf(index -> findRunningProcess(index).isPresent());
         Map<Integer, Instant> startTimes = new LinkedHashMap<>();
@@ -413,6 +448,9 @@ public final class Cluster implements AutoCloseable {
             }
             closed = true;
             signalServers(state.processes.keySet(), "KILL", process -> !process.checkRunning());
+            for (int index : filterLocal(state.spec.powerLossServers)) {
+                files.getLoopDisk(index).unmountFileSystem();
+            }
             network.destroy();
             Files.deleteIfExists(directory.resolve(ClusterState.FILE_NAME));
             detach();

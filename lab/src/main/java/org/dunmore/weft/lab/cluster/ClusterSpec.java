@@ -37,6 +37,9 @@ public final class ClusterSpec {
     /** The {@code --behavior} of each hostile server, by server index. */
     public Map<Integer, String> hostileBehaviors = Map.of();
 
+    /** The servers that can lose power. Each gets a file system of its own. */
+    public Set<Integer> powerLossServers = Set.of();
+
     /** Whether each server process is pinned to one core, round robin over the cores of its host. */
     public boolean pinToOneCore;
 

@@ -7,7 +7,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.dunmore.weft.lab.network.Flow;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,6 +23,9 @@ final class ClusterState {
     public int namespaceSlot;
     public List<Flow> cut = List.of();
     public List<Flow> blocks = new ArrayList<>();
+
+    /** The servers that lost power and have not been started. */
+    public Set<Integer> poweredOff = new TreeSet<>();
 
     /** The flows of the last heal's cut and blocks, in both directions. */
     public List<Flow> counted = List.of();

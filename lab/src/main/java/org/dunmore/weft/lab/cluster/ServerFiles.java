@@ -50,7 +50,14 @@ final class ServerFiles {
     }
 
     Path getDataDirectory(int index) {
-        return getServerDirectory(index).resolve("data");
+        return (spec.powerLossServers.contains(index) ? getLoopDisk(index).mountDirectory() : getServerDirectory(index))
+                .resolve("data");
+    }
+
+    LoopDisk getLoopDisk(int index) {
+        return new LoopDisk(
+                getServerDirectory(index).resolve("disk.img"),
+                getServerDirectory(index).resolve("disk"));
     }
 
     Path getSnapshotDirectory(int index) {
@@ -85,6 +92,9 @@ final class ServerFiles {
         PemFiles.writeCertificate(getRootCertificateFile(), authority.createRootCertificate());
         for (int index : spec.listLocalIndexes()) {
             Path serverDirectory = Files.createDirectories(getServerDirectory(index));
+            if (spec.powerLossServers.contains(index)) {
+                getLoopDisk(index).createFileSystem();
+            }
             ServerEndpoint endpoint = buildEndpoint(index);
             SigningKey key = SigningKey.fromSeed(deriveSecret("server key " + index));
             PemFiles.writePrivateKey(serverDirectory.resolve("server.key"), key);
@@ -100,7 +110,7 @@ final class ServerFiles {
         ServerAddresses addresses = network.getAddresses(index);
         ObjectNode config = TomlMapper.shared()
                 .createObjectNode()
-                .put("data_directory", "data")
+                .put("data_directory", getDataDirectory(index).toString())
                 .put("root_certificate_file", getRootCertificateFile().toString())
                 .put("certificate_file", "server.crt")
                 .put("key_file", "server.key");

@@ -1,17 +1,11 @@
 package org.dunmore.weft.lab.network;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 
 /** An existing Linux TUN device, open for the life of the process. One thread may read while another writes. */
 final class TunDevice {
@@ -21,35 +15,22 @@ final class TunDevice {
     private static final int IFREQ_BYTES = 40;
     private static final int IFREQ_FLAGS_OFFSET = 16;
 
-    private static final FunctionDescriptor TRANSFER = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
-    private static final MethodHandle READ = linkFunction("read", TRANSFER);
-    private static final MethodHandle WRITE = linkFunction("write", TRANSFER);
-    private static final MethodHandle OPEN =
-            linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
-    private static final MethodHandle IOCTL = linkFunction(
-            "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
-
     private final MemorySegment readBuffer = Arena.global().allocate(LinkQueue.MTU);
     private final MemorySegment writeBuffer = Arena.global().allocate(LinkQueue.MTU);
     private final int descriptor;
 
     TunDevice(String name) throws Throwable {
-        descriptor = (int) OPEN.invokeExact(Arena.global().allocateFrom("/dev/net/tun"), O_RDWR);
+        descriptor = (int) Libc.OPEN.invokeExact(Arena.global().allocateFrom("/dev/net/tun"), O_RDWR);
         MemorySegment request = Arena.global().allocate(IFREQ_BYTES, Long.BYTES);
         request.setString(0, name);
         request.set(JAVA_SHORT, IFREQ_FLAGS_OFFSET, IFF_TUN_NO_PI);
-        if (descriptor < 0 || (int) IOCTL.invokeExact(descriptor, TUNSETIFF, request) < 0) {
+        if (descriptor < 0 || (int) Libc.IOCTL.invokeExact(descriptor, TUNSETIFF, request) < 0) {
             throw new IOException("cannot attach to TUN device " + name + " through /dev/net/tun");
         }
     }
 
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
-    }
-
     byte[] readPacket() throws Throwable {
-        long byteCount = (long) READ.invokeExact(descriptor, readBuffer, readBuffer.byteSize());
+        long byteCount = (long) Libc.READ.invokeExact(descriptor, readBuffer, readBuffer.byteSize());
         if (byteCount < 0) {
             throw new IOException("read from the TUN device failed");
         }
@@ -58,7 +39,7 @@ final class TunDevice {
 
     void writePacket(byte[] packet) throws Throwable {
         MemorySegment.copy(packet, 0, writeBuffer, JAVA_BYTE, 0, packet.length);
-        if ((long) WRITE.invokeExact(descriptor, writeBuffer, (long) packet.length) < 0) {
+        if ((long) Libc.WRITE.invokeExact(descriptor, writeBuffer, (long) packet.length) < 0) {
             throw new IOException("write of " + packet.length + " bytes to the TUN device failed");
         }
     }

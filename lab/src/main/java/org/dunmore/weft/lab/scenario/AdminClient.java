@@ -14,7 +14,6 @@ import org.dunmore.weft.lab.cluster.ServerEndpoint;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Blocking calls to the admin API. It streams responses, because an export can exceed the heap. */
 final class AdminClient implements AutoCloseable {
@@ -38,10 +37,13 @@ final class AdminClient implements AutoCloseable {
 
     /** Resets the password of the account, or creates the account if the server has none. */
     void setPassword(ServerEndpoint server, String username, String password) throws IOException, InterruptedException {
-        HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofString(
-                MatrixClient.createObject().put("username", username).put("password", password).toString());
+        HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.ofString(MatrixClient.createObject()
+                .put("username", username)
+                .put("password", password)
+                .toString());
         try {
-            openResponse(server, createRequest(server, "/users/reset_password").POST(body)).close();
+            openResponse(server, createRequest(server, "/users/reset_password").POST(body))
+                    .close();
         } catch (FileNotFoundException _) {
             openResponse(server, createRequest(server, "/users").POST(body)).close();
         }

@@ -157,8 +157,7 @@ final class RunCommand implements Callable<Integer> {
         try (HostGroup group = new HostGroup(hosts, spec.hostIndex, barrierPort, clock)) {
             group.connectToCoordinator();
             try {
-                String settings = List.of(
-                                scenario.source(), hosts, hasDedicatedCoordinator, options)
+                String settings = List.of(scenario.source(), hosts, hasDedicatedCoordinator, options)
                         .toString();
                 if (Set.copyOf(group.gatherValues(settings, String.class)).size() > 1) {
                     throw new IllegalArgumentException("the hosts have different scenario files or options");
@@ -179,8 +178,8 @@ final class RunCommand implements Callable<Integer> {
                     }
                 }
                 if (options.runsChecker()) {
-                System.out.println("checking the promises");
-                Checker.addFindings(group.gatherValues(checker.checkRun(directory), ObjectNode.class), report);
+                    System.out.println("checking the promises");
+                    Checker.addFindings(group.gatherValues(checker.checkRun(directory), ObjectNode.class), report);
                 }
                 return report;
             } catch (IOException | RuntimeException exception) {

@@ -102,6 +102,7 @@ final class ScenarioParser {
 
     private void readCluster() {
         cluster.serverCount = serverCount;
+        cluster.powerLossServers = new HashSet<>();
         cluster.seed = root.getField("seed").getLong(Long.MIN_VALUE, Long.MAX_VALUE);
         cluster.labelSites = root.getField("label_sites").getBoolean(true);
         JsonField metered = root.getField("metered");
@@ -236,6 +237,7 @@ final class ScenarioParser {
                 new Step.AwaitConvergence(step.checkFields("do", "timeout_s")
                         .getField("timeout_s")
                         .getDouble(0.001, MAX_SECONDS));
+            case "kill" -> readServerFault(Step.Action.KILL, step.checkFields("do", "servers", "power_loss"));
             default ->
                 readServerFault(Step.Action.valueOf(name.toUpperCase(Locale.ROOT)), step.checkFields("do", "servers"));
         };
@@ -265,7 +267,11 @@ final class ScenarioParser {
             }
             case PAUSE, RESUME -> {}
         }
-        return new Step.ServerFault(action, servers);
+        boolean losesPower = step.getField("power_loss").getBoolean(false);
+        if (losesPower) {
+            cluster.powerLossServers.addAll(servers);
+        }
+        return new Step.ServerFault(action, servers, losesPower);
     }
 
     private static List<String> listNames(Enum<?>[] values) {

@@ -115,7 +115,8 @@ final class ScenarioRun {
         List<Double> peaks = context.accounts().listHonestLocalServers().stream()
                 .map(server -> requireNonNull(servers.get(server)).peakRssMib())
                 .toList();
-        return new UsageMeter.Usage(usage.cpuSeconds(), peaks, usage.hostCpuPercent(), usage.hostStealPercent(), usage.runnerCpuSeconds());
+        return new UsageMeter.Usage(
+                usage.cpuSeconds(), peaks, usage.hostCpuPercent(), usage.hostStealPercent(), usage.runnerCpuSeconds());
     }
 
     private void writeRunFile(StepExecutor executor, List<List<List<Integer>>> finalGroups, JsonNode clockErrorMs) {

@@ -18,7 +18,8 @@ sealed interface Step {
 
     record Fill(String roomClass, Set<Integer> servers, int messageCount, double rate) implements Step {}
 
-    record ServerFault(Action action, Set<Integer> servers) implements Step {}
+    /** {@code losesPower} is true only for a kill. */
+    record ServerFault(Action action, Set<Integer> servers, boolean losesPower) implements Step {}
 
     record AwaitConvergence(double timeoutSeconds) implements Step {}
 

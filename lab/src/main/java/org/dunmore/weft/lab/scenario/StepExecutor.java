@@ -222,8 +222,13 @@ final class StepExecutor {
     }
 
     private void endContact() throws IOException {
-        earlierContactBytes += isCountingCutBytes ? cluster.readCutBytes() : 0;
+        saveCutBytes();
         isCountingCutBytes = false;
+    }
+
+    /** Must precede a change of the firewall rules, which zeroes their counter. */
+    private void saveCutBytes() throws IOException {
+        earlierContactBytes += isCountingCutBytes ? cluster.readCutBytes() : 0;
     }
 
     private void startFill(Step.Fill fill) {
@@ -244,6 +249,11 @@ final class StepExecutor {
         switch (fault.action()) {
             case KILL -> {
                 changeTopology(topology.withKilled(servers, true), false);
+                if (fault.losesPower()) {
+                    saveCutBytes();
+                    cluster.powerOffServers(servers);
+                    context.hosts().awaitBarrier();
+                }
                 cluster.killServers(servers);
             }
             case PAUSE -> {
@@ -252,6 +262,9 @@ final class StepExecutor {
             }
             case START -> {
                 restartHealClock();
+                if (cluster.isAnyPoweredOff(servers)) {
+                    saveCutBytes();
+                }
                 cluster.startServers(servers);
                 recreateAccounts(servers);
                 context.hosts().awaitBarrier();

@@ -19,7 +19,12 @@ final class UsageMeter {
     private static final int RSS_SAMPLE_INTERVAL_MS = 250;
 
     /** Lists have one element for each honest server of the host. */
-    record Usage(List<Double> cpuSeconds, List<Double> peakRssMib, double hostCpuPercent, double hostStealPercent, double runnerCpuSeconds) {}
+    record Usage(
+            List<Double> cpuSeconds,
+            List<Double> peakRssMib,
+            double hostCpuPercent,
+            double hostStealPercent,
+            double runnerCpuSeconds) {}
 
     private record HostTicks(long busy, long steal, long total) {}
 
@@ -86,7 +91,7 @@ final class UsageMeter {
                     .mapToLong(Long::parseLong)
                     .toArray();
             long total = Arrays.stream(ticks).sum();
-return new HostTicks(total - ticks[3] - ticks[4], ticks[7], total);
+            return new HostTicks(total - ticks[3] - ticks[4], ticks[7], total);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -53,7 +53,7 @@ class AwaitReportTest {
     private static AwaitReport.HostFigures createHost(int server, long eventCount) {
         GapMeter.Origin origin = new GapMeter.Origin(server, eventCount, 164 * eventCount);
         return new AwaitReport.HostFigures(
-                new UsageMeter.Usage(List.of(), List.of(), 0, 0),
+                new UsageMeter.Usage(List.of(), List.of(), 0, 0, 0),
                 new GapMeter.Gap(eventCount, origin.bodyBytes(), 82 * eventCount, 0, 1, List.of(origin)),
                 0,
                 0);

@@ -36,8 +36,8 @@ class ScenarioParserTest {
                         new Step.Block(List.of(List.of(Set.of(0), Set.of(2, 3)))),
                         new Step.Fill("r", Set.of(0), 5, 2000),
                         new Step.Heal(),
-                        new Step.ServerFault(Step.Action.KILL, Set.of(2)),
-                        new Step.ServerFault(Step.Action.WIPE_DISK, Set.of(2)));
+                        new Step.ServerFault(Step.Action.KILL, Set.of(2), false),
+                        new Step.ServerFault(Step.Action.WIPE_DISK, Set.of(2), false));
         assertThat(scenario.cluster().labelSites).isTrue();
         assertThat(scenario.cluster().clockSkewSeconds).isEqualTo(Map.of(2, -60L));
         assertThat(scenario.cluster().links).containsExactly(new Link("a", "b", 600, 2, 0.1));

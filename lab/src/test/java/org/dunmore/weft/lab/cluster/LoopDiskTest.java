@@ -1,0 +1,36 @@
+package org.dunmore.weft.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoopDiskTest {
+    @Test
+    void shutdownDiscardsOnlyUnsyncedWrites(@TempDir Path directory) throws IOException {
+        assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "needs root and loop devices");
+        LoopDisk disk = new LoopDisk(directory.resolve("disk.img"), directory.resolve("disk"));
+        try {
+            disk.createFileSystem();
+            Path file = Files.writeString(disk.mountDirectory().resolve("log"), "synced");
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                channel.force(true);
+            }
+            Files.writeString(file, " unsynced", StandardOpenOption.APPEND);
+
+            disk.shutDownFileSystem();
+            disk.unmountFileSystem();
+            disk.mountFileSystem();
+
+            assertThat(file).hasContent("synced");
+        } finally {
+            disk.unmountFileSystem();
+        }
+    }
+}
