@@ -220,7 +220,10 @@ public final class NamespaceNetwork implements Network {
                 .lines()
                 .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
                 .forEach(ProcessHandle::destroyForcibly);
-        runIpBatch(getEnterCommand(), "link delete client");
+        // An interrupted call may have deleted the device already.
+        if (runCommand("ip", "-netns", name, "link", "show", "type", "veth").contains(" client@")) {
+            runIpBatch(getEnterCommand(), "link delete client");
+        }
         runCommand("ip", "netns", "delete", name);
     }
 
