@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Unpacks a release archive outside the checkout, runs the shell block of its docs/operations.md as written, chats between
-# the three servers, tries HTTPS and a restore, and runs the demo.
+# Usage: test-operations.sh [ARCHIVE]. Unpacks a release archive outside the checkout, runs the shell block of its
+# docs/operations.md as written, chats between the three servers, tries HTTPS and a restore, and runs the demo.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
 # shellcheck source=scripts/test-functions.sh
@@ -8,7 +8,7 @@ source scripts/test-functions.sh
 directory=$(mktemp -d -t weft-operations-XXXXXX)
 trap 'stop_jobs; rm -rf "$directory"' EXIT
 
-tar --extract --file "$(packaging/create-archive.sh)" --directory "$directory" --strip-components 1
+tar --extract --file "${1-$(packaging/create-archive.sh)}" --directory "$directory" --strip-components 1
 mkdir "$directory/sites"
 cd "$directory/sites"
 unset JAVA_HOME WEFT_ROOT WEFT_RELEASE

@@ -57,6 +57,7 @@ abstract class DataCommand implements Callable<Integer> {
     static final class Verify extends DataCommand {
         @Override
         String execute(ServerConfig config) {
+            FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             return "Verified " + verifyDirectory(config.dataDirectory(), config);
         }
     }
@@ -108,6 +109,7 @@ abstract class DataCommand implements Callable<Integer> {
                 throw new ConfigException(source + " is not a directory from \"weft backup\"");
             }
             Path dataDirectory = config.dataDirectory();
+            FileOwnership.rejectRootUnlessOwner(dataDirectory);
             Path staging = createStagingDirectory(dataDirectory);
             try {
                 DataDirectories.copyFiles(source, staging);

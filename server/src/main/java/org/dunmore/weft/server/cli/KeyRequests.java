@@ -24,6 +24,7 @@ final class KeyRequests {
         Path keyFile = Path.of(prefix + ".key");
         Path requestFile = Path.of(prefix + ".csr");
         TextFiles.requireAbsent(keyFile, requestFile);
+        FileOwnership.rejectRootUnlessOwner(keyFile);
         SigningKey key = SigningKey.generate();
         PemFiles.writePrivateKey(keyFile, key);
         TextFiles.createPublic(requestFile, PemFiles.encode(PEM_LABEL, CertificateRequest.encode(serverName, key)));

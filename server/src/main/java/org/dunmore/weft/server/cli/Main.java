@@ -39,7 +39,7 @@ public final class Main {
         if (arguments.length == 3 && arguments[0].equals("server") && arguments[1].equals("--config")) {
             try {
                 ServerCommand.runServer(Path.of(arguments[2]));
-            } catch (RuntimeException e) {
+            } catch (IOException | RuntimeException e) {
                 System.err.println(describeFailure(e));
                 System.exit(1);
             }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.config;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +25,6 @@ public final class HostAndPort {
     }
 
     public static String format(InetSocketAddress address) {
-        return io.netty.util.NetUtil.toSocketAddressString(address.getHostString(), address.getPort());
+        return NetUtil.toSocketAddressString(address);
     }
 }
