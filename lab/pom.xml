@@ -8,6 +8,11 @@
   </parent>
   <artifactId>weft-lab</artifactId>
 
+  <properties>
+    <!-- The simulations are the longest tests, and most use one thread. -->
+    <forkCount>2</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.dunmore.weft</groupId>

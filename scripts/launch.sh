@@ -22,7 +22,7 @@ options=(
 )
 
 case ${1-} in
-  demo | scenario | simulate)
+  scenario | simulate)
     # A pause of the load generator would count as latency of the servers.
     exec "$JAVA_HOME/bin/java" -XX:+UseZGC "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
@@ -30,8 +30,9 @@ case ${1-} in
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
     training_directory=$(mktemp -d)
     trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT
-    if ! timeout 300 "$JAVA_HOME/bin/java" "@$WEFT_RELEASE/jvm.options" "${options[@]}" "-XX:AOTCacheOutput=$cache_file.new" \
-      -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun "$training_directory" >"$training_directory/log" 2>&1; then
+    if ! timeout --verbose 1800 "$JAVA_HOME/bin/java" "@$WEFT_RELEASE/jvm.options" "${options[@]}" \
+      "-XX:AOTCacheOutput=$cache_file.new" -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun \
+      "$training_directory" >"$training_directory/log" 2>&1; then
       grep -v '\[aot' "$training_directory/log" | tail -n 30 >&2
       exit 1
     fi
@@ -42,7 +43,7 @@ esac
 [[ ! -f $cache_file ]] || options=("-XX:AOTCache=$cache_file" "${options[@]}")
 # Freed memory stays resident in each further malloc arena, and in any block below the threshold, which would else grow.
 export MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=262144
-if [[ ${1-} == cluster ]]; then
+if [[ ${1-} == cluster || ${1-} == demo ]]; then
   # These commands are short, and the server's options and cache halve their CPU time.
   options+=(-cp "$lab_classpath" org.dunmore.weft.lab.LabMain)
 elif [[ -n ${WEFT_LAB_MAIN-} ]]; then

@@ -11,7 +11,7 @@ trap 'stop_jobs; rm -rf "$directory"' EXIT
 tar --extract --file "${1-$(packaging/create-archive.sh)}" --directory "$directory" --strip-components 1
 mkdir "$directory/sites"
 cd "$directory/sites"
-unset JAVA_HOME WEFT_ROOT WEFT_RELEASE
+unset JAVA_HOME WEFT_ROOT WEFT_RELEASE WEFT_JVM_OPTIONS
 PATH=$directory:$PATH
 weft prepare
 # shellcheck disable=SC2016 # The backquotes are Markdown.

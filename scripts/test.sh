@@ -8,6 +8,9 @@ STAGE_TIMEOUT_SECONDS=1200
 OUTPUT_DIRECTORY=build/test
 # A stage can keep about four cores busy, but spends much of its time in waits.
 MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 3))
+# Linux divides CPU time equally between sessions, and each server of a scenario is a session. Beside scenarios, other
+# stages would miss their timeouts, so scenarios run last, and only as many as the cores allow (journal/test-suite.md).
+MAX_PARALLEL_SCENARIOS=$(($(nproc) / 8 + 1))
 
 # Longest first. Each directory with a package.json is a stage.
 list_stages() {
@@ -16,10 +19,10 @@ list_stages() {
   for file in ./*/package.json; do
     basename "$(dirname "$file")"
   done
+  printf '%s\n' operations cluster multi-host full-disk format shell
   for file in scenarios/ci/*.json; do
     echo "scenario-$(basename "$file" .json)"
   done
-  printf '%s\n' operations full-disk cluster multi-host format shell
 }
 
 # Prints why this machine cannot run a stage, or nothing.
@@ -27,9 +30,23 @@ find_skip_reason() {
   case $1 in
     java | format | operations) ;;
     shell) command -v shellcheck >/dev/null || echo "shellcheck is not installed" ;;
-    checker) command -v npm >/dev/null || echo "Node.js 20 and npm are not installed" ;;
+    checker) find_node_problem ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
   esac
+}
+
+install_npm_packages() {
+  local file directory
+  for file in ./*/package.json; do
+    directory=$(basename "$(dirname "$file")")
+    [[ -n $(find_skip_reason "$directory") ]] || (cd "$directory" && npm ci --loglevel=error --no-audit >/dev/null)
+  done
+}
+
+# Prints why the npm packages cannot run, or nothing.
+find_node_problem() {
+  command -v npm >/dev/null && printf '%s\n' v20.12 "$(node --version)" | sort --version-sort --check=quiet ||
+    echo "needs npm and Node.js 20.12 or later"
 }
 
 run_stage() {
@@ -46,7 +63,17 @@ run_stage() {
 
 stop_jobs() {
   jobs -p | xargs -r kill
+  wait
   exit 130
+}
+
+# A stage that is interrupted leaves the clusters of its "cluster up" commands running.
+remove_temporary_directory() {
+  local state_file
+  for state_file in "$TMPDIR"/*/launcher.json; do
+    ./weft cluster down --dir "$(dirname "$state_file")" || true
+  done
+  rm -rf "$TMPDIR"
 }
 
 report_stage() {
@@ -55,13 +82,26 @@ report_stage() {
   if [[ -n $reason ]]; then
     result=skipped
   else
-    # timeout passes a signal on to all of the stage's processes.
-    timeout --verbose "$STAGE_TIMEOUT_SECONDS" bash -ec "run_stage $stage" >"$log" 2>&1 </dev/null &
+    TMPDIR=$(mktemp -d -t weft-XXXXXX)
+    export TMPDIR
+    trap remove_temporary_directory EXIT
+    # setsid gives the stage its own share of CPU time. timeout passes a signal on to all of the stage's processes.
+    setsid timeout --verbose "$STAGE_TIMEOUT_SECONDS" bash -ec "run_stage $stage" >"$log" 2>&1 </dev/null &
     trap stop_jobs TERM
     wait $! || result=failed
   fi
   echo "$result $stage" >>"$OUTPUT_DIRECTORY/results"
   printf '%-8s%-32s%s\n' "$result" "$stage" "${reason:-$((SECONDS - start_seconds)) s}"
+}
+
+# Usage: run_stages MAX_PARALLEL_COUNT STAGE...
+run_stages() {
+  local stage
+  for stage in "${@:2}"; do
+    (($(jobs -pr | wc -l) < $1)) || wait -n
+    report_stage "$stage" &
+  done
+  wait
 }
 
 count_results() {
@@ -91,26 +131,28 @@ done
 
 if ((EUID == 0)); then
   scripts/install-packages.sh
+  if [[ -n $(find_node_problem) ]]; then
+    echo "weft: ./weft test $(find_node_problem); found Node.js $(node --version)" >&2
+    exit 1
+  fi
 else
   echo "Without root, the Java tests that need a network namespace are skipped too."
 fi
+# Before any stage, because scenarios run the checker.
+install_npm_packages &
 WEFT_RELEASE=$(scripts/build.sh)
-export WEFT_RELEASE OUTPUT_DIRECTORY
+wait $!
+# In a short scenario, the C2 compiler costs the runner more CPU time than it saves.
+export WEFT_RELEASE OUTPUT_DIRECTORY WEFT_JVM_OPTIONS=-XX:TieredStopAtLevel=1
 export -f run_stage
 rm -rf "$OUTPUT_DIRECTORY"
 mkdir -p "$OUTPUT_DIRECTORY"
-# Before any stage, because scenarios run the checker.
-for file in ./*/package.json; do
-  directory=$(basename "$(dirname "$file")")
-  [[ -n $(find_skip_reason "$directory") ]] || (cd "$directory" && npm ci --loglevel=error >/dev/null)
-done
 
 trap stop_jobs INT TERM
-for stage in "${stages[@]}"; do
-  (($(jobs -pr | wc -l) < MAX_PARALLEL_STAGES)) || wait -n
-  report_stage "$stage" &
-done
-wait
+mapfile -t scenario_stages < <(printf '%s\n' "${stages[@]}" | grep '^scenario-')
+mapfile -t other_stages < <(printf '%s\n' "${stages[@]}" | grep -v '^scenario-')
+run_stages "$MAX_PARALLEL_STAGES" "${other_stages[@]}"
+run_stages "$MAX_PARALLEL_SCENARIOS" "${scenario_stages[@]}"
 
 while read -r result stage; do
   if [[ $result == failed ]]; then
