@@ -1,12 +1,11 @@
 package org.dunmore.weft.server;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import javax.net.ssl.SSLException;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.HttpsCredentials;
 import org.dunmore.weft.server.config.PemFiles;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +39,6 @@ public record ServerSetup(
     }
 
     private static @Nullable SslContext createClientTls(ServerConfig.@Nullable ClientTls files) {
-        if (files == null) {
-            return null;
-        }
-        try {
-            return SslContextBuilder.forServer(
-                            files.certificateFile().toFile(), files.keyFile().toFile())
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new ConfigException("client.tls_certificate_file or client.tls_key_file: " + e.getMessage(), e);
-        }
+        return files == null ? null : HttpsCredentials.read(files).createContext();
     }
 }

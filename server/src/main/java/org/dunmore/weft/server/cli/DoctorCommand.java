@@ -6,6 +6,8 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +19,7 @@ import org.dunmore.weft.server.admin.ServerStatus;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.HttpsCredentials;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TcpOptions;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Spec;
 final class DoctorCommand implements Callable<Integer> {
     private static final long LOW_DISK_BYTES = 1L << 30;
     private static final long MAX_CLOCK_OFFSET_MILLIS = 120_000;
+    private static final int HTTPS_WARNING_DAYS = 21;
     private static final int DIAL_TIMEOUT_MILLIS = 5000;
     private static final int MAX_LISTED_NAMES = 10;
 
@@ -102,8 +106,10 @@ final class DoctorCommand implements Callable<Integer> {
                     "admin API",
                     "admin.listen is not a loopback address, so the token travels unencrypted");
         }
-        if (config.client().tls() == null
-                && !config.client().listen().getAddress().isLoopbackAddress()) {
+        ServerConfig.ClientTls tls = config.client().tls();
+        if (tls != null) {
+            checkHttpsExpiry(HttpsCredentials.read(tls));
+        } else if (!config.client().listen().getAddress().isLoopbackAddress()) {
             report(Level.WARNING, "clients", "client.tls_certificate_file is not set, so passwords travel unencrypted");
         }
         if (TcpOptions.isBbrAvailable()) {
@@ -114,6 +120,19 @@ final class DoctorCommand implements Callable<Integer> {
                     "congestion",
                     "BBR is unavailable, so lossy links are slow; as root, run"
                             + " \"sysctl net.ipv4.tcp_congestion_control=bbr\"");
+        }
+    }
+
+    private void checkHttpsExpiry(HttpsCredentials credentials) {
+        Instant expiry = credentials.chain().getFirst().getNotAfter().toInstant();
+        Duration remaining = Duration.between(Instant.now(), expiry);
+        if (remaining.isNegative()) {
+            report(Level.ERROR, "clients", "the HTTPS certificate expired at " + expiry);
+        } else {
+            report(
+                    remaining.toDays() < HTTPS_WARNING_DAYS ? Level.WARNING : Level.OK,
+                    "clients",
+                    "the HTTPS certificate expires at " + expiry);
         }
     }
 

@@ -2,7 +2,10 @@ package org.dunmore.weft.server.config;
 
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -13,6 +16,9 @@ import org.dunmore.weft.core.crypto.TrustRoot;
 public final class PemFiles {
     public static final String CERTIFICATE = "CERTIFICATE";
     public static final String PRIVATE_KEY = "PRIVATE KEY";
+
+    private static final Pattern BLOCK_PATTERN =
+            Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
 
     private PemFiles() {}
 
@@ -40,15 +46,37 @@ public final class PemFiles {
 
     /** Decodes the first block of {@code file} with {@code label}. An error calls the file {@code description}. */
     public static <T> T read(Path file, String description, String label, Function<byte[], T> decoder) {
+        return decodeBlock(
+                file, description, findBlocks(file, description, label).getFirst(), decoder);
+    }
+
+    /** Decodes every block of {@code file} with {@code label}. There is at least one. */
+    static <T> List<T> readAll(Path file, String description, String label, Function<byte[], T> decoder) {
+        return findBlocks(file, description, label).stream()
+                .map(block -> decodeBlock(file, description, block, decoder))
+                .toList();
+    }
+
+    private static List<String> findBlocks(Path file, String description, String label) {
         String text = TextFiles.read(file, description);
-        String header = "-----BEGIN " + label + "-----";
-        int start = text.indexOf(header);
-        int end = text.indexOf("-----END " + label + "-----", start);
-        if (start < 0 || end < start + header.length()) {
-            throw new ConfigException(description + " " + file + " has no complete \"" + header + "\" block");
+        List<MatchResult> blocks = BLOCK_PATTERN.matcher(text).results().toList();
+        List<String> bodies = blocks.stream()
+                .filter(block -> block.group(1).equals(label))
+                .map(block -> block.group(2))
+                .toList();
+        if (bodies.isEmpty()) {
+            throw new ConfigException(description + " " + file + " has no complete \"-----BEGIN " + label
+                    + "-----\" block"
+                    + (blocks.isEmpty()
+                            ? ""
+                            : ", but a block of type " + blocks.getFirst().group(1)));
         }
+        return bodies;
+    }
+
+    private static <T> T decodeBlock(Path file, String description, String body, Function<byte[], T> decoder) {
         try {
-            return decoder.apply(Base64.getMimeDecoder().decode(text.substring(start + header.length(), end)));
+            return decoder.apply(Base64.getMimeDecoder().decode(body));
         } catch (MalformedDataException | IllegalArgumentException e) {
             throw new ConfigException(description + " " + file + ": " + e.getMessage(), e);
         }

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.toml.TomlMapper;
@@ -34,10 +35,24 @@ final class TomlTable {
         try {
             return new TomlTable(file, "", new TomlMapper().readTree(text));
         } catch (JacksonException e) {
-            String line =
-                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-            throw new ConfigException(file + line + ": invalid TOML: " + e.getOriginalMessage(), e);
+            int lineNumber = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+            String location = lineNumber < 1 ? "" : ", line " + lineNumber;
+            String excerpt = lineNumber < 1 ? "" : "\n  " + quoteLine(text, lineNumber);
+            throw new ConfigException(file + location + ": invalid TOML: " + e.getOriginalMessage() + excerpt, e);
         }
+    }
+
+    /** Shows characters outside ASCII by name, because a no-break space or a curly quote looks like valid syntax. */
+    private static String quoteLine(String text, int lineNumber) {
+        return text.lines()
+                .skip(lineNumber - 1)
+                .findFirst()
+                .orElse("")
+                .codePoints()
+                .mapToObj(codePoint -> codePoint >= ' ' && codePoint <= '~'
+                        ? Character.toString(codePoint)
+                        : "<" + Character.getName(codePoint) + ">")
+                .collect(Collectors.joining());
     }
 
     boolean has(String key) {

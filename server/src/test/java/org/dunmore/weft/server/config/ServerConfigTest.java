@@ -55,6 +55,8 @@ class ServerConfigTest {
                     federation.seeds = ['https://a:1']      | federation.seeds: expected host:port
                     federation.addresses = ['0.0.0.0:8448'] | federation.addresses: expected an address that another machine
                     key_file = server.key                   | line 1: invalid TOML
+                    key_file\u00a0= 'server.key'            | key_file<NO-BREAK SPACE>= 'server.key'
+                    key_file = \u201cserver.key\u201d       | key_file = <LEFT DOUBLE QUOTATION MARK>server.key
                     """)
     void namesTheWrongSetting(String text, String expectedMessage) {
         assertThatThrownBy(() -> ServerConfig.parse(FILE, text))
