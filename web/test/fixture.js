@@ -28,13 +28,20 @@ export class Cluster {
     rmSync(this.directory, { recursive: true });
   }
 
-  async registerUser(serverIndex, username) {
-    const user = new ApiUser(this.servers[serverIndex].client_url);
-    const login = await user.callApi("POST", "/register", {
-      username,
-      password: PASSWORD,
-      auth: { type: "m.login.dummy" },
+  registerUser(serverIndex, username) {
+    return this.startSession(serverIndex, "/register", { username, auth: { type: "m.login.dummy" } });
+  }
+
+  logInUser(serverIndex, user) {
+    return this.startSession(serverIndex, "/login", {
+      type: "m.login.password",
+      identifier: { type: "m.id.user", user },
     });
+  }
+
+  async startSession(serverIndex, path, fields) {
+    const user = new ApiUser(this.servers[serverIndex].client_url);
+    const login = await user.callApi("POST", path, { ...fields, password: PASSWORD });
     return Object.assign(user, { id: login.user_id, accessToken: login.access_token });
   }
 }

@@ -218,6 +218,27 @@ test("hostile text stays text and stays inside its message", async () => {
   problems.length = 0;
 });
 
+test("the status page fits a phone, with a right-to-left room name and an unreachable server", async () => {
+  const api = await cluster.logInUser(0, "creator");
+  const name = "توزيع المياه (الشمال) 2";
+  await api.callApi("PUT", `/rooms/${roomId}/state/m.room.name`, { name });
+  cluster.runCommand("cut", "0-1", "2");
+  const { admin_url: adminUrl, admin_token: password } = cluster.servers[0];
+  const page = await (await browser.newContext({ ...PHONE, httpCredentials: { username: "", password } })).newPage();
+  page.setDefaultTimeout(TIMEOUT_MILLIS);
+  const isOnScreen = (locator) => locator.evaluate((element) => element.getBoundingClientRect().right <= 360);
+  await page.goto(adminUrl);
+  await page.getByText("unreachable since").waitFor();
+  await saveScreenshot(page, "status");
+  assert.ok(await isOnScreen(page.getByText("unreachable since")));
+  assert.ok(await isOnScreen(page.getByText("none known")));
+  await page.getByRole("link", { name }).click();
+  await page.getByRole("img", { name: "Event graph" }).waitFor();
+  await saveScreenshot(page, "status-room");
+  assert.ok(await isOnScreen(page.locator("circle.tip").last()), "the newest events are outside the screen");
+  await page.close();
+});
+
 test("a moderator removes a message, and bans and seals a user across a split", async () => {
   await clickButton(creator.locator("#timeline .message").last(), "Remove");
   await findMessage(member, "Message removed").waitFor();
@@ -249,6 +270,22 @@ test("a moderator removes a message, and bans and seals a user across a split", 
   await member.locator(".notice", { hasText: "unsealed" }).waitFor();
   await member.reload();
   await findMessage(member, "spam behind the split").getByText("without knowledge of the sender's ban").waitFor();
+});
+
+test("an automatic seal is labelled, and a moderator can replace it", async () => {
+  const api = await cluster.logInUser(0, "creator");
+  const members = await api.callApi("GET", `/rooms/${roomId}/members?membership=ban`);
+  await api.callApi("PUT", `/rooms/${roomId}/state/org.dunmore.weft.seal/user:${spammer.id}`, {
+    sealed: true,
+    automatic: true,
+    ignored_event: members.chunk[0].event_id,
+  });
+  await member.locator(".notice", { hasText: "hid the evading messages of" }).waitFor();
+  const row = creator.locator("#people-list li", { hasText: spammer.id });
+  await row.getByText("banned, evading messages hidden").waitFor();
+  await saveScreenshot(creator, "automatic-seal");
+  await clickButton(row, "Seal");
+  await row.getByText("banned, sealed").waitFor();
 });
 
 test("logout returns to the login form", async () => {

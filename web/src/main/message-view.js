@@ -4,7 +4,9 @@
 import { callApi, createTransactionId, encodePath } from "./api.js";
 import { createButton, createElement, isolateText } from "./dom.js";
 import { formatCount, formatDuration, formatTime, toText } from "./format.js";
-import { MEMBER_TYPE, SEAL_TYPE } from "./room.js";
+import { getSealKind, MEMBER_TYPE, SEAL_TYPE } from "./room.js";
+
+const SEAL_DESCRIPTIONS = { none: "unsealed", automatic: "hid the evading messages of", manual: "sealed" };
 
 /**
  * @typedef {object} MessageStatus
@@ -93,7 +95,7 @@ export function renderNotice(event) {
       sender === target,
     );
   } else if (type === SEAL_TYPE && target) {
-    description = content.sealed === true ? "sealed" : "unsealed";
+    description = SEAL_DESCRIPTIONS[getSealKind(content)];
   }
   const targetText = sender === target ? "" : toText(target).replace(/^(user|server):/, "");
   return description

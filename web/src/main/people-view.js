@@ -1,10 +1,12 @@
-/** @import { Room } from "./room.js" */
+/** @import { Room, SealKind } from "./room.js" */
 import { callApi, encodePath } from "./api.js";
 import { createButton, createElement, getElement, isolateText, showText, updateList } from "./dom.js";
 import { renderUser } from "./message-view.js";
 import { getServerName, SEAL_TYPE } from "./room.js";
 
 const MAX_ROWS = 100;
+/** @type {Record<SealKind, string>} */
+const SEAL_LABELS = { none: "", automatic: "evading messages hidden", manual: "sealed" };
 
 /**
  * Lists a room's people and servers, with the actions that the user's power permits.
@@ -12,11 +14,10 @@ const MAX_ROWS = 100;
  */
 export function renderPeople(room) {
   const searchText = /** @type {HTMLInputElement} */ (getElement("people-search")).value.toLowerCase();
-  const seals = new Set(room.listSeals());
   const memberships = new Map(room.listMembers().map(({ userId, membership }) => [userId, membership]));
   const serverNames = new Set([...memberships.keys()].map(getServerName));
   // The target of a seal stays listed after it has left, so that the seal can be lifted.
-  for (const key of seals) {
+  for (const key of room.listSeals()) {
     const target = key.slice(key.indexOf(":") + 1);
     if (key.startsWith("server:")) serverNames.add(target);
     else if (!memberships.has(target)) memberships.set(target, "leave");
@@ -34,14 +35,14 @@ export function renderPeople(room) {
     userIds
       .sort()
       .slice(0, MAX_ROWS)
-      .map((userId) => renderPerson(room, userId, memberships.get(userId) ?? "", seals.has(`user:${userId}`))),
+      .map((userId) => renderPerson(room, userId, memberships.get(userId) ?? "")),
   );
   updateList(
     "server-list",
     matchingServers
       .sort()
       .slice(0, MAX_ROWS)
-      .map((name) => renderServer(room, name, seals.has(`server:${name}`))),
+      .map((name) => renderServer(room, name)),
   );
 }
 
@@ -57,9 +58,8 @@ function formatHeading(title, count) {
  * @param {Room} room
  * @param {string} userId
  * @param {string} membership
- * @param {boolean} isSealed
  */
-function renderPerson(room, userId, membership, isSealed) {
+function renderPerson(room, userId, membership) {
   const isBanned = membership === "ban";
   const canModerate =
     room.hasPower(room.ownUserId, "ban") && room.getPowerLevel(room.ownUserId) > room.getPowerLevel(userId);
@@ -67,7 +67,7 @@ function renderPerson(room, userId, membership, isSealed) {
     room.hasPower(userId, "ban") && "moderator",
     membership === "invite" && "invited",
     isBanned && "banned",
-    isSealed && "sealed",
+    SEAL_LABELS[room.getSealKind(`user:${userId}`)],
   ];
   return createElement(
     "li",
@@ -79,22 +79,22 @@ function renderPerson(room, userId, membership, isSealed) {
       createElement("p", { class: "detail" }, labels.filter(Boolean).join(", ")),
     ),
     canModerate && createButton(isBanned ? "Unban" : "Ban", () => setBanned(room, userId, !isBanned)),
-    canModerate && createSealButton(room, "user", userId, isSealed),
+    ...(canModerate ? createSealButtons(room, "user", userId) : []),
   );
 }
 
 /**
  * @param {Room} room
  * @param {string} name
- * @param {boolean} isSealed
  */
-function renderServer(room, name, isSealed) {
+function renderServer(room, name) {
+  const label = SEAL_LABELS[room.getSealKind(`server:${name}`)];
   const canModerate = room.hasPower(room.ownUserId, "ban") && name !== getServerName(room.ownUserId);
   return createElement(
     "li",
     { "data-key": name },
-    createElement("div", {}, isolateText(name), isSealed && createElement("p", { class: "detail" }, "sealed")),
-    canModerate && createSealButton(room, "server", name, isSealed),
+    createElement("div", {}, isolateText(name), label !== "" && createElement("p", { class: "detail" }, label)),
+    ...(canModerate ? createSealButtons(room, "server", name) : []),
   );
 }
 
@@ -118,21 +118,17 @@ async function setBanned(room, userId, isBanned) {
  * @param {Room} room
  * @param {"user" | "server"} kind
  * @param {string} target
- * @param {boolean} isSealed
  */
-function createSealButton(room, kind, target, isSealed) {
-  return createButton(isSealed ? "Unseal" : "Seal", async () => {
-    if (
-      isSealed ||
-      confirm(
-        `Seal ${target}? Every message from this ${kind} that has not arrived here yet will be hidden, until you unseal.`,
-      )
-    ) {
-      await callApi(
-        "PUT",
-        encodePath`/rooms/${room.id}/state/${SEAL_TYPE}/${`${kind}:${target}`}`,
-        isSealed ? {} : { sealed: true },
-      );
-    }
-  });
+function createSealButtons(room, kind, target) {
+  const stateKey = `${kind}:${target}`;
+  const path = encodePath`/rooms/${room.id}/state/${SEAL_TYPE}/${stateKey}`;
+  const sealKind = room.getSealKind(stateKey);
+  const question = `Seal ${target}? Every message from this ${kind} that has not arrived here yet will be hidden, until you unseal.`;
+  return [
+    sealKind !== "manual" &&
+      createButton("Seal", async () => {
+        if (confirm(question)) await callApi("PUT", path, { sealed: true });
+      }),
+    sealKind !== "none" && createButton("Unseal", () => callApi("PUT", path, {})),
+  ];
 }

@@ -1,6 +1,8 @@
 /** @import { MatrixEvent } from "./api.js" */
 import { toText } from "./format.js";
 
+/** @typedef {"none" | "automatic" | "manual"} SealKind */
+
 export const MEMBER_TYPE = "m.room.member";
 export const SEAL_TYPE = "org.dunmore.weft.seal";
 
@@ -50,9 +52,12 @@ export class Room {
 
   /** Returns the state keys of the seals in force. */
   listSeals() {
-    return [...(this.#eventsByType.get(SEAL_TYPE)?.keys() ?? [])].filter(
-      (key) => this.getContent(SEAL_TYPE, key).sealed === true,
-    );
+    return [...(this.#eventsByType.get(SEAL_TYPE)?.keys() ?? [])].filter((key) => this.getSealKind(key) !== "none");
+  }
+
+  /** @param {string} stateKey */
+  getSealKind(stateKey) {
+    return getSealKind(this.getContent(SEAL_TYPE, stateKey));
   }
 
   getAlias() {
@@ -95,6 +100,16 @@ export class Room {
   hasPower(userId, action) {
     return this.getPowerLevel(userId) >= (this.getContent("m.room.power_levels")[action] ?? 50);
   }
+}
+
+/**
+ * An automatic seal hides only the messages that ignore one event, such as their sender's ban.
+ * @param {MatrixEvent["content"]} content
+ * @returns {SealKind}
+ */
+export function getSealKind(content) {
+  if (content.sealed !== true) return "none";
+  return content.ignored_event ? "automatic" : "manual";
 }
 
 /** @param {string} userId */

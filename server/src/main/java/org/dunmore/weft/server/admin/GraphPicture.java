@@ -10,9 +10,9 @@ import org.dunmore.weft.core.graph.StoredEvent;
 /** Draws a room's latest events as SVG: one column for each log position and one row for each origin. */
 final class GraphPicture {
     private static final int MAX_EVENT_COUNT = 44;
-    private static final int MAX_LABEL_LENGTH = 24;
-    private static final int LABEL_WIDTH = 170;
     private static final int COLUMN_WIDTH = 20;
+
+    /** Equals the line height of the labels in status.css. */
     private static final int ROW_HEIGHT = 34;
 
     private final Room room;
@@ -29,7 +29,9 @@ final class GraphPicture {
     Html renderSvg() {
         int width = getX(room.getLength());
         return Html.format(
-                "<svg role=img aria-label=\"Event graph\" width={} height={}>{}{}{}</svg>",
+                "<div class=graph><ul>{}</ul><div class=scroll>"
+                        + "<svg role=img aria-label=\"Event graph\" width={} height={}>{}{}{}</svg></div></div>",
+                Html.join(originNames.stream().map(name -> Html.format("<li>{}</li>", name))),
                 width,
                 ROW_HEIGHT * originNames.size(),
                 Html.join(originNames.stream().map(name -> renderLane(name, width))),
@@ -40,10 +42,8 @@ final class GraphPicture {
     }
 
     private Html renderLane(String name, int width) {
-        String label = name.length() <= MAX_LABEL_LENGTH ? name : name.substring(0, MAX_LABEL_LENGTH - 1) + "…";
         int y = getY(name);
-        return Html.format(
-                "<line class=lane x1=0 x2={} y1={} y2={} /><text x=6 y={}>{}</text>", width, y, y, y + 4, label);
+        return Html.format("<line class=lane x1=0 x2={} y1={} y2={} />", width, y, y);
     }
 
     private Html renderEdge(StoredEvent event, int parentPosition) {
@@ -87,7 +87,7 @@ final class GraphPicture {
     }
 
     private int getX(int position) {
-        return LABEL_WIDTH + COLUMN_WIDTH * (1 + position - firstPosition);
+        return COLUMN_WIDTH * (1 + position - firstPosition);
     }
 
     private int getY(String originName) {
