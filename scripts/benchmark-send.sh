@@ -3,6 +3,8 @@
 # Needs root and wrk. 100 users write random words to 10 rooms, both drawn with a Zipf-like skew. The first run is cold.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
+# shellcheck source=scripts/test-functions.sh
+source scripts/test-functions.sh
 connection_count=${1-64} seconds=${2-10} run_count=${3-4}
 directory=$(mktemp -d -t weft-send-XXXXXX)
 trap './weft cluster down --dir "$directory/cluster"; rm -rf "$directory"' EXIT
@@ -10,10 +12,6 @@ trap './weft cluster down --dir "$directory/cluster"; rm -rf "$directory"' EXIT
 read -r client_url admin_url admin_token pid < <(
   jq -r '.servers[0] | "\(.client_url) \(.admin_url) \(.admin_token) \(.pid)"' "$directory/cluster/cluster.json"
 )
-
-post_json() {
-  curl -fsS --noproxy '*' -H "Authorization: Bearer $1" -d "$3" "$client_url/_matrix/client/v3/$2"
-}
 
 count_events() {
   for room_id in "${room_ids[@]}"; do
@@ -25,11 +23,11 @@ read_cpu_ticks() {
   awk '{print $14 + $15}' "/proc/$pid/stat"
 }
 
-mapfile -t tokens < <(for _ in {1..100}; do post_json "" register '{"auth":{"type":"m.login.dummy"}}'; done | jq -r .access_token)
-mapfile -t room_ids < <(for _ in {1..10}; do post_json "${tokens[0]}" createRoom '{"preset":"public_chat"}'; done | jq -r .room_id)
+mapfile -t tokens < <(for _ in {1..100}; do call_matrix "$client_url" "" POST /register '{"auth":{"type":"m.login.dummy"}}'; done | jq -r .access_token)
+mapfile -t room_ids < <(for _ in {1..10}; do call_matrix "$client_url" "${tokens[0]}" POST /createRoom '{"preset":"public_chat"}'; done | jq -r .room_id)
 for token in "${tokens[@]}"; do
   for room_id in "${room_ids[@]}"; do
-    post_json "$token" "join/$room_id" '{}' >/dev/null
+    call_matrix "$client_url" "$token" POST "/join/$room_id" '{}' >/dev/null
   done
 done
 

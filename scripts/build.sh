@@ -37,12 +37,12 @@ assemble_release() {
   mvn -q -B -Dstyle.color=never "-Dnative.classifier=linux-${architecture/aarch64/aarch_64}" \
     -Dmaven.test.skip -DincludeScope=runtime package \
     org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies
-  mkdir -p "$release"/{server,lab,native}
-  cp server/target/*.jar server/target/dependency/*.jar "$release/server"
+  mkdir -p "$release"/{lib/lab,native}
+  cp server/target/*.jar server/target/dependency/*.jar "$release/lib"
   for jar in lab/target/*.jar lab/target/dependency/*.jar; do
-    [[ -e $release/server/${jar##*/} ]] || cp "$jar" "$release/lab"
+    [[ -e $release/lib/${jar##*/} ]] || cp "$jar" "$release/lib/lab"
   done
-  for jar in "$release"/server/{rocksdbjni,zstd-jni,AmazonCorretto,netty-transport-native-epoll,bcprov}*.jar; do
+  for jar in "$release"/lib/{rocksdbjni,zstd-jni,AmazonCorretto,netty-transport-native-epoll,bcprov}*.jar; do
     repack_jar "$jar" "$release/native"
   done
   cp packaging/jvm.options scripts/find-jdk.sh "$release"

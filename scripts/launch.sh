@@ -4,15 +4,17 @@
 #   WEFT_LAB_MAIN     a lab main class to run with the server's JVM options, such as a hostile server
 set -euo pipefail
 WEFT_RELEASE=$(dirname "$(readlink -f "$0")")
-export WEFT_RELEASE
+# In the C locale the JVM cannot open a path outside ASCII, and in others it would format numbers with other digits.
+export WEFT_RELEASE LC_ALL=C.UTF-8
 [[ ! -d $WEFT_RELEASE/runtime ]] || JAVA_HOME=$WEFT_RELEASE/runtime
 # shellcheck source=scripts/find-jdk.sh
 source "$WEFT_RELEASE/find-jdk.sh"
 
 # The ahead-of-time cache is valid for one class path order, and the order of a wildcard is unspecified.
-server_classpath=$(LC_ALL=C; IFS=:; jars=("$WEFT_RELEASE"/server/*.jar); echo "${jars[*]}")
+server_classpath=$(LC_ALL=C; IFS=:; jars=("$WEFT_RELEASE"/lib/*.jar); echo "${jars[*]}")
 cache_file=$WEFT_RELEASE/weft.aot
-lab_classpath="$server_classpath:$WEFT_RELEASE/lab/*"
+# The JVM accepts the cache of a moved release only if the lab's jars leave the common prefix of the class path unchanged.
+lab_classpath="$server_classpath:$WEFT_RELEASE/lib/lab/*"
 read -ra extra_options <<<"${WEFT_JVM_OPTIONS-}"
 options=(
   --enable-native-access=ALL-UNNAMED

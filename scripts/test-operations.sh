@@ -2,6 +2,10 @@
 # Usage: test-operations.sh [ARCHIVE]. Unpacks a release archive outside the checkout, runs the shell block of its
 # docs/operations.md as written, chats between the three servers, tries HTTPS and a restore, and runs the demo.
 set -euo pipefail
+# The page uses fixed ports. Root can keep them apart from other runs on this machine.
+if ((EUID == 0)) && [[ -z ${WEFT_UNSHARED-} ]]; then
+  WEFT_UNSHARED=1 exec unshare --net sh -c 'ip link set lo up && exec "$@"' sh "$0" "$@"
+fi
 cd "$(dirname "$(readlink -f "$0")")/.."
 # shellcheck source=scripts/test-functions.sh
 source scripts/test-functions.sh
@@ -62,4 +66,8 @@ for key_type in "rsa:2048" "ec -pkeyopt ec_paramgen_curve:P-256"; do
 done
 unset CURL_CA_BUNDLE
 
-weft demo --exit
+weft demo --exit 2>error || fail_test "the demo failed: $(cat error)"
+[[ ! -s error ]] || fail_test "the demo printed: $(cat error)"
+
+LC_ALL=C weft init west.example.org --dir "معسكر Süd"
+[[ -f "معسكر Süd/weft.toml" ]] || fail_test "a path outside ASCII changed in the C locale"

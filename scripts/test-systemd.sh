@@ -31,7 +31,7 @@ test_service() {
   run_as_weft weft init north.example.org --client-listen 0.0.0.0:443
   weft federation sign /var/lib/weft/server.csr
   systemctl enable --now weft
-  run_as_weft weft user add amina
+  run_as_weft weft user add logistics
   run_as_weft weft doctor
   run_as_weft weft backup backup
 
@@ -50,7 +50,7 @@ test_service() {
   done
   run_as_weft weft restore backup
   systemctl start weft
-  run_as_weft weft user list | grep amina
+  run_as_weft weft user list | grep logistics
 }
 
 if [[ ${1-} == --in-container ]]; then

@@ -98,7 +98,9 @@ report_stage() {
 run_stages() {
   local stage
   for stage in "${@:2}"; do
-    (($(jobs -pr | wc -l) < $1)) || wait -n
+    while (($(jobs -pr | wc -l) >= $1)); do
+      wait -n || true
+    done
     report_stage "$stage" &
   done
   wait
