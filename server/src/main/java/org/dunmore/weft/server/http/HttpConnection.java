@@ -20,6 +20,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpConnection(HttpServer server, SocketChannel channel) {
         this.server = server;
         this.channel = channel;
+    }
+
+    /** Returns a TLS handler whose incomplete record, of up to 16 KiB, counts as buffered input. */
+    SslHandler createTlsHandler(SslContext tls) {
+        return new SslHandler(tls.newEngine(channel.alloc())) {
+            private int reservedBytes;
+
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
+                super.channelRead(context, input);
+                int previousBytes = reservedBytes;
+                reservedBytes = actualReadableBytes();
+                if (channel.isActive() && !reserveBytes(reservedBytes - previousBytes)) {
+                    HttpConnection.this.close();
+                }
+            }
+        };
     }
 
     /** Returns the handler that must precede the HTTP decoder in the pipeline. */

@@ -74,9 +74,7 @@ public final class HttpServer {
             var _ = channel.close();
             return;
         }
-        if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        }
+
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES);
@@ -86,6 +84,9 @@ public final class HttpServer {
                 .add(connection);
         connectionCount++;
         channel.closeFuture().addListener(_ -> removeConnection(address, connection));
+        if (tls != null) {
+            channel.pipeline().addLast(connection.createTlsHandler(tls));
+        }
         channel.pipeline().addLast(connection.createInputCounter(), new HttpServerCodec(decoderConfig), connection);
     }
 

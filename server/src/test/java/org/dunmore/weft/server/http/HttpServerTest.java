@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
@@ -21,6 +20,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayDeque;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +30,7 @@ import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
-import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.Sockets;
@@ -291,12 +291,7 @@ class HttpServerTest implements CommitGate {
 
     @Test
     void tlsServesALargeResponseButClosesOnUnreadKeyUpdates() throws Exception {
-        SigningKey key = SigningKey.generate();
-        ServerIdentity identity =
-                new ServerIdentity(new CertificateAuthority(key).issue("a.test", key.getPublicKey(), 1), key);
-        server = new HttpServer(eventLoop, this, router, LIMITS);
-        address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), createServerTls(identity))
-                .join();
+        startTlsServer(LIMITS);
         SSLContext client = SSLContext.getInstance("TLSv1.3");
         client.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
         try (Socket socket = client.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
@@ -318,13 +313,32 @@ class HttpServerTest implements CommitGate {
         }
     }
 
-    private static SslContext createServerTls(ServerIdentity identity) throws Exception {
-        PrivateKey key = KeyFactory.getInstance("Ed25519")
-                .generatePrivate(new PKCS8EncodedKeySpec(identity.signingKey().toPkcs8()));
-        X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
-                .generateCertificate(
-                        new ByteArrayInputStream(identity.certificate().encoded()));
-        return SslContextBuilder.forServer(key, certificate).build();
+    @Test
+    void incompleteTlsRecordsCountTowardTheLimit() throws Exception {
+        startTlsServer(new HttpLimits(4, 1000, 10_000, 1000, 60_000));
+        String recordHeader = new String(HexFormat.of().parseHex("1603034000"), UTF_8);
+        try (Socket _ = sendRequest(recordHeader + "x".repeat(9000))) {
+            waitUntil(() -> server.bufferedRequestBytes >= 9000);
+            try (Socket socket = sendRequest(recordHeader + "x".repeat(3000))) {
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+                assertThat(eventLoop.submit(server::getConnectionCount).get()).isEqualTo(1);
+            }
+        }
+        waitUntil(() -> server.bufferedRequestBytes == 0);
+    }
+
+    private void startTlsServer(HttpLimits limits) throws Exception {
+        SigningKey signingKey = SigningKey.generate();
+        ServerCertificate issued = new CertificateAuthority(signingKey).issue("a.test", signingKey.getPublicKey(), 1);
+        PrivateKey key =
+                KeyFactory.getInstance("Ed25519").generatePrivate(new PKCS8EncodedKeySpec(signingKey.toPkcs8()));
+        X509Certificate certificate = (X509Certificate)
+                CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(issued.encoded()));
+        server = new HttpServer(eventLoop, this, router, limits);
+        address = server.bind(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        SslContextBuilder.forServer(key, certificate).build())
+                .join();
     }
 
     private void startServer(HttpLimits limits) {

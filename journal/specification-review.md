@@ -1,0 +1,109 @@
+# Review against the specifications
+
+**Problem.** The code had been tested against its own documents and a few clients. Nobody but its authors had read it against
+the Matrix specification, or against what its native libraries do on failure. This review is by a model that wrote none of it.
+
+**Sources.** matrix-spec d0ba2aae; RocksDB 1dfa729793 (11.9, with experiments on the 11.8.1 in use); the source archives of
+netty-codec-http 4.2.21, zstd-jni 1.6.0-1 and the Corretto provider 2.5.0; `SslHandler` at Netty 0bb88a3e06 (4.2.8, since
+4.2.21's source was not available); the provider's `csrc/sign.cpp`.
+
+**Method.** Read first, then reproduce each suspicion on two real servers or on RocksDB alone, fix it, and repeat the reproduction.
+Findings marked *read* were not reproduced before the fix.
+
+## Authorization, redaction and state resolution
+
+Compared rule by rule: room version 12's rules 1 to 11, the v11 redaction lists, the handling of redactions, each definition and step
+of resolution v2.1, and the five rules of history visibility. **No verdict or resolution differs** beyond the listed differences.
+The two shortcuts in `StateResolver` were checked by argument: every event between two conflicted events is in the auth difference or
+reaches a conflicted event that is in every chain, and so no auth path leaves the full conflicted set.
+
+Three differences were missing from docs/permissions.md and are now listed: the narrower grammar of server names,
+`third_party_invite.signed` in a redaction, and server ACLs.
+
+## Client API
+
+Every endpoint of docs/client-api.md was read against its OpenAPI file. 125 distinct live responses, with a 200 from each of 66
+operations, were validated against the schemas. Two mismatches remain on purpose: `display_name: null` in `/joined_members`, which
+matrix-nio needs, and `?format=event`, where every event matches both branches of the schema's `oneOf`.
+
+| Kind | Finding | Fix | Test |
+|---|---|---|---|
+| Leak | `/context` of a user's own later ban gave the whole state at the ban, after the user had left | It gives the state that the user may read | `StateVisibilityTest` |
+| Leak | `prev_content` showed a topic that `joined` visibility hides | Removed from state events that the user may not read | `StateVisibilityTest` |
+| Leak | The directory, also for other servers, listed a redacted name or topic | It reads through the view | `DirectoryTest` |
+| Leak | An invite to another server carried a redacted name or topic | Events that any redaction names are sent redacted. `federation` has no view, so an ineffective redaction hides them too | `MembershipTest` (lab) |
+| Leak | Login showed whether a user exists: 104 ms against 3, and 400 against 403 for a long password | An unknown user costs a hash too | `LoginTest` |
+| Leak | A non-member's refused power levels named the room's creator | One error for non-members | `MembershipTest` |
+| Loss | Transaction IDs `%ff` and `%fe` were equal, so the second message was confirmed and dropped. Raw UTF-8 in a path became Latin-1 | Strict UTF-8 in paths and queries | `HttpServerTest` |
+| Crash | 900 account data events of 32 KiB, then one `/sync`: out of heap | 1 MiB a user, rendered one at a time | `UserDataTest` |
+| Crash | 3,100 waiting syncs of one user with a large stored filter: out of heap | 128 a user | `UserDataTest` |
+| Crash, *read* | A send that waits for federation held its parsed body, up to 50 times its size | Parsed after the wait | `SendTest` |
+| Race, *read* | A password change in progress overwrote the operator's reset | It fails if the stored hash changed | `LoginTest` |
+| Wrong answer | `m.room.server_acl` got 200 and had no effect | 403, which names seals | `MembershipTest` |
+| Wrong answer | `PUT /state` and `initial_state` could invite an unknown local user; `initial_state` could claim another room's alias | The same checks on every path | `MembershipTest`, `CreateRoomTest` |
+| Wrong answer | A malformed filter was stored, and then either failed each sync or was ignored | 400 at upload | `UserDataTest` |
+| Wrong answer | `/context` ignored the filter for `state`; `/aliases` refused world-readable rooms; `/forget` accepted a pending remote invite | As specified | `StateVisibilityTest`, `DirectoryTest`, `MembershipTest` |
+| Wrong answer | `PUT displayname` with `{}` deleted the name. An unknown device, a missing `devices`, an unknown `kind` and a tag's non-numeric `order` were accepted | 400, 403 or 404 | `LoginTest`, `UserDataTest` |
+
+The API tests' fixture had never read a streamed body, so the fuzzer had not rendered `/joined_members`. It does now, and also covers
+`/context`, `/messages`, `/members` and filters. Deep nesting, 300 KB bodies, UTF-16, unpaired surrogates, `1e400` and broken
+percent-encoding were already refused correctly.
+
+**Left as it is.**
+
+- Ignore lists and bundled relations are not applied by the server, and `m.room.message` is not checked for a `body`. The docs now say so.
+- Receipts, `/late` and `/holders` can name or confirm the ID of an event that a member may not read, never its content.
+- The limits of a user are not limits of the server: with open registration, many accounts can still exhaust the heap.
+
+## RocksDB
+
+Confirmed in the source: a synchronous write syncs every live log file and the directory; a failed write or sync sets a background error
+that fails later writes; an iterator's error appears only in `status()`, which `Database.scan` checks.
+
+Each experiment wrote 12 keys, copied the open directory, damaged the copy and opened it with the default recovery mode. A digit is one key.
+
+| Damage | Keys afterwards | Fix |
+|---|---|---|
+| The older of two log files loses its unsynced end | `111000001111`, without an error | Sync before a log file is replaced |
+| One byte of a synced record changes | `111000000000`. Only RocksDB's own log file would say so | The warning goes to the server's log, and `weft verify` fails without changing the log |
+| `CURRENT` is missing | The first start fails; the second gives `000000001111` and has deleted the older table | Refuse to create a database over data files |
+
+The first is the serious one: everything above the store assumes that a crash keeps a prefix of the commits. With one column family
+RocksDB does not sync a log file when it starts the next. It needs a power loss while a memtable is flushed, and a kernel that wrote
+the newer file first. The experiment made that state by truncation; no real power loss has shown it.
+
+| Option | Assessment |
+|---|---|
+| `track_and_verify_wals` | Made for this, but experimental, and RocksDB's own crash test has it turned off |
+| `track_and_verify_wals_in_manifest` | Tracks only files that were synced |
+| Sync every batch | Rejected before, for many servers on one disk (group-commit.md) |
+| Sync every batch once the memtable is 3/4 full, and exclude writes during a checkpoint (**chosen**) | Depends on when RocksDB replaces a memtable, which `StorageTest` pins. Its cost was not measured by itself |
+
+A server still starts on a damaged log record, because it cannot tell it from a write that a power loss tore, and nobody may be there to decide.
+
+*Read:* new key files and the data directory were synced, but not their parent directories. `DurableFiles` does that; no test can observe it.
+
+## Netty
+
+| Finding | Before | After |
+|---|---|---|
+| `SslHandler` answers each TLS key update, and no limit covered those replies on the client port | 1,146,212 unread updates took the server to 441 MiB before an error ended the connection | Closed after 164,095, nearly all of them in the kernel's buffers; 151 MiB |
+| Incomplete TLS records were not counted as buffered input | 5,000 connections exhausted the 64 MiB of direct memory, and new connections failed | Counted; the server goes on serving |
+| *Read:* closing through `SslHandler` waits up to 3 s for unsent bytes and reads meanwhile | | Limits close the socket directly |
+| *Read:* streamed responses were exempt from the limit on unread responses | | 429 |
+| HTTP/1.0 clients got a chunked body | | The close ends the body |
+
+The first two needed no account. Turning off reads, the usual back-pressure, does not work here: `SslHandler` reads on until it has
+application data. Reference counts were right everywhere. An idle TLS connection takes 6 KB of heap.
+
+**Wrong guess.** `SslHandler` allocates 2 KiB for each reply, so I expected the federation port's 8 MiB limit to permit 140 MB. The
+measurement above gives about 300 bytes a reply, so that limit holds to within a factor of three.
+
+## zstd-jni and the Corretto provider
+
+- A compression context takes 1.7 MiB of native memory and has no finalizer. Each reload after a failure starts a new event loop thread,
+  and leaked one. A `Cleaner` now closes it; no test covers that.
+- The decoder accepted several frames and skippable frames, where docs/protocol.md has one frame (`CompressionTest`).
+- **Wrong guess:** that it also accepts the legacy formats. This build refused a version 0.7 frame.
+- The provider resets its buffer after a failed verification, and reports a bad signature as `false` or `SignatureException`.
+  `Ed25519.verify` handles both. Nothing to fix.
