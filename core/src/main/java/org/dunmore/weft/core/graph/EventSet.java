@@ -172,7 +172,7 @@ public final class EventSet {
         return getMaxSequence(branch.index) >= branch.headSequence;
     }
 
-    private int getMaxSequence(int branchIndex) {
+    int getMaxSequence(int branchIndex) {
         return branchIndex < maxSequences.length ? maxSequences[branchIndex] : 0;
     }
 }

@@ -17,6 +17,8 @@ public enum Table {
     ID_INDEX(0x15),
     BRANCH_INDEX(0x16),
     BRANCHES(0x17),
+    PACKS(0x18),
+    PACK_RANGES(0x19),
 
     // State: 0x20-0x2F
     STATE_EVENTS(0x20),

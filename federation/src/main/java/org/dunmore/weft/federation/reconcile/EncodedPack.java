@@ -1,12 +1,19 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.function.Supplier;
+import org.dunmore.weft.core.graph.LogRange;
+
 /**
- * A pack that holds exactly the log positions from its cache key up to {@code endPosition}.
+ * A pack that holds exactly the events of {@code range}.
  *
- * @param divisible whether those positions have cut points inside, so that a smaller pack can be built
+ * @param divisible whether the range has cut points inside, so that a smaller pack can be built
  */
-record EncodedPack(byte[] bytes, int endPosition, boolean divisible) {
+record EncodedPack(LogRange range, boolean divisible, int byteCount, Supplier<byte[]> bytes) {
+    EncodedPack(LogRange range, boolean divisible, byte[] bytes) {
+        this(range, divisible, bytes.length, () -> bytes);
+    }
+
     int getRetainedBytes() {
-        return bytes.length + 96;
+        return byteCount + range.getRetainedBytes() + 112;
     }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
@@ -19,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a peer the part of a room's log that it lacks, and then each new event. Live and bulk share this code. */
 final class OutboundStream implements Connection.Lane {
-    private static final int MAX_TARGET_COUNT = 4096;
+    static final int MAX_TARGET_COUNT = 4096;
     static final int MIN_TARGET_COUNT = 256;
 
     /** A pack should take about a second of a slow link, at the usual size of an event. */
     private static final int TYPICAL_EVENT_BYTES = 50;
 
     /** Larger events end a pack early: the receiver's neighbors see no progress until the whole pack has arrived. */
-    private static final int MAX_MEAN_CONTENT_BYTES = 192;
+    static final int MAX_MEAN_CONTENT_BYTES = 192;
 
     private static final int MAX_SKIPPED_ROWS = 512;
     private static final int BUILT_EVENT_COST = 2;
@@ -68,13 +69,13 @@ final class OutboundStream implements Connection.Lane {
         targetCount = connection.getPeer().hasShortRoundTrip() ? MAX_TARGET_COUNT : MIN_TARGET_COUNT;
     }
 
-    /** Records that the peer holds the positions from {@code startPosition} to the end, and {@code otherPositions}. */
-    void recordReceived(int startPosition, IntList otherPositions) {
+    /** Records that the peer holds {@code range} and {@code otherPositions}. */
+    void recordReceived(LogRange range, IntList otherPositions) {
         EventSet held = holdings.getEvents();
         otherPositions.forEach((int position) -> held.add(room.getEvent(position)));
-        addRange(held, startPosition, room.getLength());
-        if (cursor == startPosition) {
-            cursor = room.getLength();
+        range.addTo(held);
+        if (cursor == range.getStartPosition()) {
+            cursor = range.getEndPosition();
         }
     }
 
@@ -173,6 +174,13 @@ final class OutboundStream implements Connection.Lane {
     private long preparePack() {
         EventSet held = holdings.getEvents();
         int limit = getLimit();
+        PackStore packs = replica.getPacks();
+        EncodedPack stored = packs.findStoredPack(cursor);
+        if (stored != null && stored.range().isSubsetOf(held)) {
+            cursor = stored.range().getEndPosition();
+            return MAX_SKIPPED_ROWS / 16;
+        }
+        int skipStart = cursor;
         int skipEnd = Math.min(limit, cursor + MAX_SKIPPED_ROWS);
         while (cursor < skipEnd && held.contains(room.getEvent(cursor))) {
             cursor++;
@@ -184,19 +192,21 @@ final class OutboundStream implements Connection.Lane {
             return MAX_SKIPPED_ROWS / 16;
         }
         int startPosition = cursor;
+        if (cursor > skipStart) {
+            stored = packs.findStoredPack(cursor);
+        }
         int count = resumePoint != null ? resumePoint.eventCount() : targetCount;
-        EncodedPack cached = replica.findPack(startPosition);
+        EncodedPack cached = stored != null && canReuse(stored, held, limit) ? stored : packs.findCachedPack(cursor);
         long cost;
         int eventCount;
         if (cached != null && resumePoint == null && canReuse(cached, held, limit)) {
-            cursor = cached.endPosition();
-            addRange(held, startPosition, cursor);
+            cursor = cached.range().getEndPosition();
+            cached.range().addTo(held);
             eventCount = cursor - startPosition;
-            pendingPack = cached.bytes();
+            pendingPack = cached.bytes().get();
             cost = eventCount / 16;
         } else {
-            eventCount =
-                    buildPack(held, resumePoint == null ? replica.findNextRelayedPack(cursor, limit) : limit, count);
+            eventCount = buildPack(held, resumePoint == null ? packs.findNextPackStart(cursor, limit) : limit, count);
             cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
         }
         if (pendingPack != null) {
@@ -209,22 +219,16 @@ final class OutboundStream implements Connection.Lane {
         return cost;
     }
 
-    private boolean canReuse(EncodedPack cached, EventSet held, int limit) {
-        int eventCount = cached.endPosition() - cursor;
-        if (!mayRead
-                || cached.endPosition() > limit
-                || (cached.endPosition() < limit && eventCount < MIN_TARGET_COUNT)
-                || (cached.divisible()
-                        && (eventCount > 2 * targetCount
-                                || cached.bytes().length > targetCount * MAX_MEAN_CONTENT_BYTES))) {
-            return false;
-        }
-        for (int position = cursor; position < cached.endPosition(); position++) {
-            if (held.contains(room.getEvent(position))) {
-                return false;
-            }
-        }
-        return true;
+    private boolean canReuse(EncodedPack pack, EventSet held, int limit) {
+        LogRange range = pack.range();
+        boolean tooLarge = pack.divisible()
+                && (range.getEventCount() > 2 * targetCount || pack.byteCount() > targetCount * MAX_MEAN_CONTENT_BYTES);
+        boolean tooSmall = range.getEndPosition() < limit && range.getEventCount() < MIN_TARGET_COUNT;
+        return mayRead
+                && range.getEndPosition() <= limit
+                && !tooLarge
+                && !tooSmall
+                && !range.intersects(held);
     }
 
     private int buildPack(EventSet held, int limit, int count) {
@@ -246,7 +250,8 @@ final class OutboundStream implements Connection.Lane {
             result.events().forEach(held::add);
             pendingPack = PackCodec.encode(pack);
             if (pack.entries().size() == result.endPosition() - cursor) {
-                replica.cachePack(cursor, new EncodedPack(pendingPack, result.endPosition(), true));
+                LogRange range = LogRange.scanRows(room, cursor, result.endPosition());
+                replica.getPacks().cachePack(new EncodedPack(range, true, pendingPack));
             }
         }
         cursor = result.endPosition();
@@ -286,11 +291,5 @@ final class OutboundStream implements Connection.Lane {
             connection.finishChunking(this);
         }
         return CHUNK_COST;
-    }
-
-    private void addRange(EventSet held, int startPosition, int endPosition) {
-        for (int position = startPosition; position < endPosition; position++) {
-            held.add(room.getEvent(position));
-        }
     }
 }

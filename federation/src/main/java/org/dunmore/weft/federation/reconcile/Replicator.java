@@ -41,7 +41,7 @@ public final class Replicator {
     /** The limit on the parts of packs that all rooms together keep for resumption. It exceeds the largest pack. */
     private static final int PARTIAL_PACK_CACHE_BYTES = 7 << 20;
 
-    private static final int PACK_CACHE_BYTES = 8 << 20;
+    private static final int PACK_CACHE_BYTES = 2 << 20;
     private static final int MAX_EMPTY_ROOMS = 1024;
 
     /** How long a room without events is kept for a fetch to start. */

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
@@ -288,10 +289,10 @@ public final class RoomLink {
         replica.wakeNow();
     }
 
-    /** Records an imported pack whose new events start at {@code startPosition}. */
-    void recordImport(int startPosition, int eventCount, PackImport packImport) {
+    /** Records an imported pack whose new events are {@code range}. */
+    void recordImport(LogRange range, int eventCount, PackImport packImport) {
         if (outbound != null) {
-            outbound.recordReceived(startPosition, packImport.getDuplicatePositions());
+            outbound.recordReceived(range, packImport.getDuplicatePositions());
         }
         int newCount = packImport.getNewCount();
         if (newCount > 0) {

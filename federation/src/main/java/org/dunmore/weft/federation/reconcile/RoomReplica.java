@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Chains;
+import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RoomBudget;
@@ -31,7 +31,6 @@ public final class RoomReplica {
     static final long BUSY_INTERVAL_MILLIS = 250;
 
     private static final long IDLE_INTERVAL_MILLIS = 30_000;
-    private static final int MAX_RELAYED_PACK_STARTS = 256;
     private static final long AUTHORIZATION_SLICE_WORK = 20_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
@@ -50,7 +49,7 @@ public final class RoomReplica {
     private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
     private final Set<RoomLink> sendingLinks = new LinkedHashSet<>();
     private final Set<InboundStream> inboundStreams = new LinkedHashSet<>();
-    private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
+    private final PackStore packs;
     private final CompletableFuture<Void> recovery = new CompletableFuture<>();
     private List<Peer> members = List.of();
 
@@ -82,6 +81,7 @@ public final class RoomReplica {
         this.room = room;
         scheduler = context.scheduler();
         rights = new ReadRights(room);
+        packs = new PackStore(context, room, replicator.getPackCache(), this::getSendableLength);
         observedLength = durableLength;
         alarm = new Alarm(scheduler, this::update);
         dissemination = replicator.createDissemination(this);
@@ -223,6 +223,7 @@ public final class RoomReplica {
             unsyncedPosition = -1;
             scheduler.runAfterSync(() -> {
                 syncingPositions.remove();
+                packs.scheduleBuild();
                 sendingLinks.forEach(RoomLink::wakeOutbound);
             });
         }
@@ -234,6 +235,7 @@ public final class RoomReplica {
         }
         refreshRights();
         sendingLinks.forEach(RoomLink::wakeOutbound);
+        packs.scheduleBuild();
         alarm.wakeAfter(APPEND_COALESCE_MILLIS);
         return true;
     }
@@ -286,13 +288,14 @@ public final class RoomReplica {
             importing = false;
         }
         int eventCount = PackCodec.readEventCount(bytes);
-        link.recordImport(startPosition, eventCount, packImport);
+        LogRange range = LogRange.scanRows(room, startPosition, room.getLength());
+        link.recordImport(range, eventCount, packImport);
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);
             // The pack waits for the merge event, so that no other server receives the fork tips uncited.
             unsyncedPosition = unsyncedPosition < 0 ? -1 : Math.min(unsyncedPosition, startPosition);
         } else if (packImport.getNewCount() == eventCount && bytes.length <= packImport.getWeight()) {
-            cachePack(startPosition, new EncodedPack(bytes, room.getLength(), false));
+            packs.addReceivedPack(bytes, range);
         }
         chargeForks(link, ownForkCount, packImport.getForkTipCount());
         long cost = packImport.takeCost();
@@ -304,28 +307,8 @@ public final class RoomReplica {
         return cost;
     }
 
-    @Nullable
-    EncodedPack findPack(int startPosition) {
-        return replicator.getPackCache().get(room.getNumber(), startPosition);
-    }
-
-    /**
-     * Returns where the next large pack from a peer starts, after {@code position} and at most {@code limit}. A pack
-     * that is built must end there, so that the large one goes on as it came.
-     */
-    int findNextRelayedPack(int position, int limit) {
-        Integer start = relayedPackStarts.higher(position);
-        return start == null || findPack(start) == null ? limit : Math.min(start, limit);
-    }
-
-    void cachePack(int startPosition, EncodedPack pack) {
-        if (!pack.divisible() && pack.endPosition() - startPosition >= OutboundStream.MIN_TARGET_COUNT) {
-            relayedPackStarts.add(startPosition);
-            if (relayedPackStarts.size() > MAX_RELAYED_PACK_STARTS) {
-                relayedPackStarts.pollFirst();
-            }
-        }
-        replicator.getPackCache().put(room.getNumber(), startPosition, pack);
+    PackStore getPacks() {
+        return packs;
     }
 
     InboundStream openStream(RoomLink link, Connection connection, byte @Nullable [] resumedPrefix) {

@@ -1,0 +1,161 @@
+package org.dunmore.weft.federation.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.TreeSet;
+import java.util.function.IntSupplier;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.graph.LogRange;
+import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded packs of one room, by start position, so that serving a gap is a copy (journal/stored-packs.md).
+ *
+ * <p>A large pack from a peer is stored as it came. The rest of the log is encoded and stored as it grows. Stored packs
+ * never overlap, but have short ranges between them. All other packs are only in a cache that the rooms share.
+ */
+final class PackStore {
+    private static final int BUILT_EVENT_COUNT = OutboundStream.MAX_TARGET_COUNT;
+
+    // Smaller packs compress less and carry more signatures for each event, so their events are encoded again.
+    private static final int MIN_RECEIVED_EVENT_COUNT = BUILT_EVENT_COUNT / 2;
+    private static final int MIN_RECEIVED_BYTES = 128 << 10;
+
+    private static final int MAX_RELAYED_PACK_STARTS = 256;
+
+    /** The delay before each of the two steps of a build, which lets waiting requests run between them. */
+    private static final long BUILD_DELAY_MILLIS = 10;
+
+    private final KeyValueStore store;
+    private final Room room;
+    private final SizedCache<EncodedPack> cache;
+    private final IntSupplier sendableLength;
+    private final Alarm buildAlarm;
+    private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
+    private PackBuilder.@Nullable Result unencodedPack;
+    private int storedEndPosition;
+
+    PackStore(NodeContext context, Room room, SizedCache<EncodedPack> cache, IntSupplier sendableLength) {
+        this.room = room;
+        this.cache = cache;
+        this.sendableLength = sendableLength;
+        store = context.store();
+        buildAlarm = new Alarm(context.scheduler(), this::runBuildStep);
+        store.scanBackward(createRangeKey(0), createRangeKey(room.getLength()), (_, value) -> {
+            storedEndPosition = LogRange.read(new ByteReader(value)).getEndPosition();
+            return false;
+        });
+    }
+
+    /** Returns the stored pack that starts at {@code startPosition}. Its bytes are loaded on demand. */
+    @Nullable
+    EncodedPack findStoredPack(int startPosition) {
+        byte[] value = startPosition < storedEndPosition ? store.get(createRangeKey(startPosition)) : null;
+        if (value == null) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        return new EncodedPack(
+                LogRange.read(reader),
+                reader.readBoolean(),
+                reader.readVarint(),
+                () -> requireNonNull(store.get(Table.PACKS.createKey(room.getNumber(), startPosition))));
+    }
+
+    @Nullable
+    EncodedPack findCachedPack(int startPosition) {
+        return cache.get(room.getNumber(), startPosition);
+    }
+
+    /**
+     * Returns where the next stored pack or large cached pack from a peer starts, after {@code position} and at most
+     * {@code limit}. A pack that is built must end there, so that the next one is sent without encoding.
+     */
+    int findNextPackStart(int position, int limit) {
+        Integer relayedStart = relayedPackStarts.higher(position);
+        int[] start = {
+            relayedStart == null || findCachedPack(relayedStart) == null ? limit : Math.min(relayedStart, limit)
+        };
+        if (position < storedEndPosition) {
+            store.scan(createRangeKey(position + 1), createRangeKey(start[0]), (_, value) -> {
+                start[0] = LogRange.read(new ByteReader(value)).getStartPosition();
+                return false;
+            });
+        }
+        return start[0];
+    }
+
+    /** Keeps the pack from a peer that was just appended. */
+    void addReceivedPack(byte[] bytes, LogRange range) {
+        EncodedPack pack = new EncodedPack(range, false, bytes);
+        if (range.getEventCount() >= MIN_RECEIVED_EVENT_COUNT || bytes.length >= MIN_RECEIVED_BYTES) {
+            storePack(pack);
+            return;
+        }
+        if (range.getEventCount() >= OutboundStream.MIN_TARGET_COUNT) {
+            relayedPackStarts.add(range.getStartPosition());
+            if (relayedPackStarts.size() > MAX_RELAYED_PACK_STARTS) {
+                relayedPackStarts.pollFirst();
+            }
+        }
+        cachePack(pack);
+    }
+
+    void cachePack(EncodedPack pack) {
+        cache.put(room.getNumber(), pack.range().getStartPosition(), pack);
+    }
+
+    /** Schedules the next build if enough events follow the last stored pack. */
+    void scheduleBuild() {
+        if (unencodedPack != null || hasUnstoredEvents()) {
+            buildAlarm.wakeAfter(BUILD_DELAY_MILLIS);
+        }
+    }
+
+    private boolean hasUnstoredEvents() {
+        return sendableLength.getAsInt() - storedEndPosition >= BUILT_EVENT_COUNT;
+    }
+
+    private void runBuildStep() {
+        PackBuilder.Result result = unencodedPack;
+        unencodedPack = null;
+        if (result != null) {
+            LogRange range = LogRange.scanRows(room, result.events().getFirst().getPosition(), result.endPosition());
+            storePack(new EncodedPack(range, true, PackCodec.encode(requireNonNull(result.pack()))));
+        } else if (hasUnstoredEvents()) {
+            unencodedPack = PackBuilder.buildPack(
+                    room,
+                    storedEndPosition,
+                    sendableLength.getAsInt(),
+                    BUILT_EVENT_COUNT,
+                    BUILT_EVENT_COUNT * OutboundStream.MAX_MEAN_CONTENT_BYTES,
+                    _ -> false);
+        }
+        scheduleBuild();
+    }
+
+    private void storePack(EncodedPack pack) {
+        LogRange range = pack.range();
+        ByteWriter encodedRange = new ByteWriter();
+        range.write(encodedRange);
+        encodedRange.writeBoolean(pack.divisible()).writeVarint(pack.byteCount());
+        store.put(createRangeKey(range.getStartPosition()), encodedRange.toByteArray());
+        store.put(
+                Table.PACKS.createKey(room.getNumber(), range.getStartPosition()),
+                pack.bytes().get());
+        storedEndPosition = Math.max(storedEndPosition, range.getEndPosition());
+    }
+
+    private byte[] createRangeKey(int startPosition) {
+        return Table.PACK_RANGES.createKey(room.getNumber(), startPosition);
+    }
+}

@@ -1,0 +1,81 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Test;
+
+/** Packs that a server stores as its log grows, and serves without encoding them again. */
+class StoredPackTest {
+    private final Fixture fixture = Fixture.create(3);
+
+    @Test
+    void gapIsServedFromStoredPacksAfterPowerLoss() {
+        fixture.split(0);
+        fixture.sendMessages(0, 13_000);
+        fixture.simulation().runFor(1000);
+        fixture.sendMessage(0);
+        List<byte[]> sourcePacks = listStoredPacks(0);
+        assertThat(sourcePacks).hasSize(3);
+
+        fixture.getServer(0).cutPower();
+        fixture.getServer(0).start();
+        fixture.getNetwork().heal();
+        fixture.awaitConvergence(0, 1, 2);
+
+        // The first pack includes the joins, which the receivers hold.
+        assertThat(listStoredPacks(1)).containsAll(sourcePacks.subList(1, 3)).doesNotContain(sourcePacks.getFirst());
+        assertThat(listStoredPacks(2)).containsAll(sourcePacks.subList(1, 3));
+        assertThat(listStoredPacks(0)).containsExactlyElementsOf(sourcePacks);
+    }
+
+    @Test
+    void partlyHeldPackIsNotSentAgain() {
+        fixture.sendMessages(0, 4000);
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.split(0);
+        fixture.sendMessages(0, 300);
+        fixture.simulation().runFor(20_000);
+        assertThat(listStoredPacks(0)).hasSize(1);
+        long startBytes = countCutBytes();
+
+        fixture.getNetwork().heal();
+        fixture.awaitConvergence(0, 1, 2);
+
+        assertThat(countCutBytes() - startBytes).isLessThan(listStoredPacks(0).getFirst().length / 2);
+    }
+
+    @Test
+    void removedServerIsNotServedStoredPacks() {
+        fixture.split(2);
+        fixture.sendMessages(0, 9000);
+        EventId banId = fixture.setMembership(0, 2, "ban");
+        int lengthAfterBan = fixture.getRoom(0).getLength();
+        fixture.sendMessages(0, 9000);
+        fixture.simulation().runFor(1000);
+        assertThat(listStoredPacks(0)).hasSize(4);
+
+        fixture.getNetwork().heal();
+        fixture.awaitEvent(2, banId);
+        fixture.simulation().runFor(30_000);
+
+        assertThat(fixture.getRoom(2).getLength()).isEqualTo(lengthAfterBan);
+    }
+
+    private long countCutBytes() {
+        return fixture.getNetwork()
+                .countBytes(List.of(fixture.getServer(0)), fixture.simulation().selectServers(1, 2));
+    }
+
+    private List<byte[]> listStoredPacks(int serverIndex) {
+        List<byte[]> packs = new ArrayList<>();
+        fixture.getServer(serverIndex)
+                .getProcess()
+                .disk
+                .scanPrefix(Table.PACKS.createKey(), (_, value) -> packs.add(value));
+        return packs;
+    }
+}
