@@ -1,30 +1,52 @@
 package org.dunmore.weft.core.crypto;
 
-import java.security.MessageDigest;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.security.NoSuchAlgorithmException;
+import java.util.Objects;
 
-/** A reusable SHA-256 hasher. Not thread-safe. */
+/**
+ * SHA-256 from the native provider. The JDK's own uses the processor's instructions only under the C2 compiler, which
+ * servers disable.
+ */
 public final class Sha256 {
     public static final int BYTES = 32;
 
-    private final MessageDigest digest;
+    /**
+     * The provider's one-shot function. Its {@code MessageDigest} calls the same one, but first copies the input to a
+     * buffer and then clears that byte by byte, which takes longer than the hash (journal/cold-ingest.md).
+     */
+    private static final MethodHandle SINGLE_PASS = findSinglePass();
 
-    public Sha256() {
+    private Sha256() {}
+
+    public static byte[] hash(byte[] bytes) {
+        return hash(bytes, 0, bytes.length);
+    }
+
+    public static byte[] hash(byte[] bytes, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
         try {
-            // The JDK's own SHA-256 uses the processor's instructions only under the C2 compiler, which servers
-            // disable.
-            digest = MessageDigest.getInstance("SHA-256", Ed25519.PROVIDER);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the provider has no SHA-256", e);
+            return (byte[]) SINGLE_PASS.invokeExact(bytes, offset, length);
+        } catch (Throwable e) {
+            throw new IllegalStateException("SHA-256 of " + length + " bytes failed", e);
         }
     }
 
-    public static byte[] hash(byte[] bytes) {
-        return new Sha256().hash(bytes, 0, bytes.length);
-    }
-
-    public byte[] hash(byte[] bytes, int offset, int length) {
-        digest.update(bytes, offset, length);
-        return digest.digest();
+    private static MethodHandle findSinglePass() {
+        try {
+            Class<?> implementation = Ed25519.PROVIDER
+                    .getService("MessageDigest", "SHA-256")
+                    .newInstance(null)
+                    .getClass();
+            return MethodHandles.privateLookupIn(implementation, MethodHandles.lookup())
+                    .findStatic(
+                            implementation,
+                            "singlePass",
+                            MethodType.methodType(byte[].class, byte[].class, int.class, int.class));
+        } catch (ReflectiveOperationException | NoSuchAlgorithmException e) {
+            throw new IllegalStateException("this version of the provider has no one-shot SHA-256", e);
+        }
     }
 }

@@ -16,7 +16,7 @@ public final class EventCodec {
 
     private static final byte[] SIGNATURE_CONTEXT = "weft event v1\0".getBytes(UTF_8);
 
-    private final Sha256 sha256 = new Sha256();
+    private final IdSorter sorter = new IdSorter();
     private final ByteWriter scratch = new ByteWriter(1024);
 
     /** Returns the bytes that an origin signs for the event {@code id}. */
@@ -41,12 +41,12 @@ public final class EventCodec {
             long timestamp,
             EventBody body) {
         requireRule(parents.length <= Event.MAX_PARENTS, "event has more than 64 parents");
-        EventId.sort(parents);
+        sorter.sortIds(parents);
         validateLinks(roomReference, sequence, previous, parents);
         validateBody(roomReference, body);
         requireRule(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
         writeFields(roomReference, origin, sequence, previous, parents, timestamp, body);
-        EventId id = new EventId(sha256.hash(scratch.getBuffer(), 0, scratch.size()));
+        EventId id = new EventId(Sha256.hash(scratch.getBuffer(), 0, scratch.size()));
         return new Event(id, roomReference, origin, sequence, previous, parents, timestamp, body);
     }
 
@@ -112,13 +112,15 @@ public final class EventCodec {
         if (stateKey != null) {
             writeIdentifier(stateKey);
         }
-        scratch.writeLong(timestamp).writeBytes(sha256.hash(body.content(), 0, body.content().length));
+        scratch.writeLong(timestamp).writeBytes(Sha256.hash(body.content(), 0, body.content().length));
     }
 
     private void writeIdentifier(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        requireRule(bytes.length <= Identifiers.MAX_BYTES, "sender, type or state key exceeds 255 bytes");
-        scratch.writeSizedBytes(bytes);
+        int startSize = scratch.size();
+        // The length of the longest identifier takes two bytes.
+        requireRule(
+                scratch.writeString(text).size() - startSize <= Identifiers.MAX_BYTES + 2,
+                "sender, type or state key exceeds 255 bytes");
     }
 
     private static void validateLinks(EventId roomReference, int sequence, EventId previous, EventId[] parents) {
@@ -129,8 +131,11 @@ public final class EventCodec {
                 "room ID must be absent exactly in an event without parents");
         EventId lastParent = EventId.ZERO;
         for (EventId parent : parents) {
-            requireRule(
-                    !parent.equals(lastParent) && !parent.equals(previous), "event cites a parent twice or cites zero");
+            if (parent.word0() == lastParent.word0() || parent.word0() == previous.word0()) {
+                requireRule(
+                        !parent.equals(lastParent) && !parent.equals(previous),
+                        "event cites a parent twice or cites zero");
+            }
             lastParent = parent;
         }
     }

@@ -65,28 +65,6 @@ public final class EventId implements Comparable<EventId> {
         return matches;
     }
 
-    /** Sorts at most a few dozen IDs, faster than a general sort does. */
-    static void sort(EventId[] ids) {
-        long[] keys = new long[ids.length];
-        for (int index = 0; index < ids.length; index++) {
-            long key = (ids[index].word0 >>> 33 << 32) | index;
-            int slot = index;
-            for (; slot > 0 && keys[slot - 1] > key; slot--) {
-                keys[slot] = keys[slot - 1];
-            }
-            keys[slot] = key;
-        }
-        EventId[] unsorted = ids.clone();
-        boolean tied = false;
-        for (int index = 0; index < ids.length; index++) {
-            ids[index] = unsorted[(int) keys[index]];
-            tied |= index > 0 && keys[index] >>> 32 == keys[index - 1] >>> 32;
-        }
-        if (tied) {
-            Arrays.sort(ids);
-        }
-    }
-
     /** Returns the first eight bytes. */
     public long word0() {
         return word0;
@@ -106,9 +84,10 @@ public final class EventId implements Comparable<EventId> {
 
     @Override
     public int compareTo(EventId other) {
-        return word0 != other.word0
-                ? Long.compareUnsigned(word0, other.word0)
-                : Arrays.compareUnsigned(bytes, other.bytes);
+        if (word0 == other.word0) {
+            return Arrays.compareUnsigned(bytes, other.bytes);
+        }
+        return word0 + Long.MIN_VALUE < other.word0 + Long.MIN_VALUE ? -1 : 1;
     }
 
     @Override

@@ -6,9 +6,7 @@ import java.util.regex.Pattern;
 public final class Identifiers {
     public static final int MAX_BYTES = 255;
 
-    private static final String SERVER_NAME = "[a-z0-9][a-z0-9.-]*(?::[0-9]{1,5})?";
-    private static final Pattern SERVER_NAME_PATTERN = Pattern.compile(SERVER_NAME);
-    private static final Pattern USER_ID_PATTERN = Pattern.compile("@[!-9;-~]+:" + SERVER_NAME);
+    private static final Pattern SERVER_NAME_PATTERN = Pattern.compile("[a-z0-9][a-z0-9.-]*(?::[0-9]{1,5})?");
 
     private Identifiers() {}
 
@@ -17,11 +15,26 @@ public final class Identifiers {
     }
 
     public static boolean isUserId(String text) {
-        return text.length() <= MAX_BYTES && USER_ID_PATTERN.matcher(text).matches();
+        String serverName = getServerName(text);
+        return isServerName(serverName) && isUserOfServer(text, serverName);
     }
 
+    /** {@code serverName} must be valid. */
     public static boolean isUserOfServer(String userId, String serverName) {
-        return isUserId(userId) && getServerName(userId).equals(serverName);
+        int colonIndex = userId.length() - serverName.length() - 1;
+        if (colonIndex < 2
+                || userId.length() > MAX_BYTES
+                || userId.charAt(0) != '@'
+                || userId.charAt(colonIndex) != ':') {
+            return false;
+        }
+        for (int index = 1; index < colonIndex; index++) {
+            char character = userId.charAt(index);
+            if (character < '!' || character > '~' || character == ':') {
+                return false;
+            }
+        }
+        return userId.endsWith(serverName);
     }
 
     /** Returns the text after the first colon of {@code userId}. */

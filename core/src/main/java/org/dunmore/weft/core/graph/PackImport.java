@@ -23,6 +23,7 @@ import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies one pack and appends its new events to a room, whole or not at all. Call {@link #resolveReferences} until it
@@ -59,7 +60,13 @@ public final class PackImport {
     private final int[] positions;
     private final Origin[] likelyOrigins;
 
+    private final boolean[] cited;
+
+    // Indexed by entry.
     private final Event[] events;
+    private final PackOrigin[] origins;
+
+    private final Map<ServerKey, PackOrigin> originsByKey = new HashMap<>();
     private final Map<ServerKey, ServerCertificate> certificates = new HashMap<>();
     private final IntArrayList duplicatePositions = new IntArrayList();
     private int weight;
@@ -67,11 +74,24 @@ public final class PackImport {
     private final int[] frontiersAfter;
     private final int[] frontiers = new int[Event.MAX_PARENTS + 1];
     private int resolvedCount;
+    private int hashedCount;
     private int authorizedCount;
     private boolean aborted;
+
+    /** False while the sequences of each origin ascend, so that no two events can be equal. */
+    private boolean mayRepeatEvents;
+
     private int newCount;
     private int forkTipCount;
     private long cost;
+
+    /** What the checks of one pack know of an origin. */
+    private static final class PackOrigin {
+        private @Nullable ServerCertificate certificate;
+        private @Nullable String checkedSender;
+        private int maxStoredSequence;
+        private int lastSequence;
+    }
 
     public PackImport(RoomRegistry registry, Room room, Pack pack, TrustRoot trustRoot) {
         this.registry = registry;
@@ -82,6 +102,8 @@ public final class PackImport {
         events = new Event[pack.entries().size()];
         ids = pack.externalIds().toArray(new EventId[externalCount + events.length]);
         positions = new int[ids.length];
+        cited = new boolean[ids.length];
+        origins = new PackOrigin[events.length];
         frontiersAfter = new int[events.length];
         likelyOrigins = new Origin[externalCount];
         for (Pack.Entry entry : pack.entries()) {
@@ -90,7 +112,7 @@ public final class PackImport {
                 likelyOrigins[entry.references()[0]] = room.getChains().findOrigin(entry.origin());
             }
         }
-        cost = (long) EVENT_COST * events.length + weight / WEIGHT_PER_COST + externalCount / 8;
+        cost = (long) weight / WEIGHT_PER_COST + externalCount / 8;
     }
 
     /** Looks up a bounded number of the events outside the pack that it cites. */
@@ -112,11 +134,19 @@ public final class PackImport {
         return Resolution.COMPLETE;
     }
 
-    /** Recomputes every ID, finds the new events, and checks their chains, senders and signatures. */
-    public void verify() {
-        for (int index = 0; index < events.length; index++) {
-            hashEntry(index);
+    /** Recomputes the IDs of up to {@code maxCount} more events, and returns whether all are done. */
+    public boolean hashEvents(int maxCount) {
+        int count = Math.min(maxCount, events.length - hashedCount);
+        cost += (long) EVENT_COST * count;
+        for (int endIndex = hashedCount + count; hashedCount < endIndex; hashedCount++) {
+            hashEntry(hashedCount);
         }
+        return hashedCount == events.length;
+    }
+
+    /** Recomputes the remaining IDs, finds the new events, and checks their chains, senders and signatures. */
+    public void verify() {
+        hashEvents(events.length);
         findDuplicates();
         if (newCount > 0) {
             checkTipCount();
@@ -133,8 +163,7 @@ public final class PackImport {
         int forkCount = 0;
         for (int index = 0; index < events.length; index++) {
             Pack.Entry entry = pack.entries().get(index);
-            if (!isNew(externalCount + index)
-                    || !getCertificate(entry.origin()).name().equals(serverName)) {
+            if (!isNew(externalCount + index) || !getCertificate(index).name().equals(serverName)) {
                 continue;
             }
             boolean fork;
@@ -199,7 +228,7 @@ public final class PackImport {
         }
         int startPosition = room.getLength();
         Set<Branch> formerLatestBranches = new HashSet<>();
-        for (ServerKey key : certificates.keySet()) {
+        for (ServerKey key : originsByKey.keySet()) {
             Origin origin = room.getChains().findOrigin(key);
             if (origin != null) {
                 formerLatestBranches.add(origin.getLatestBranch());
@@ -246,7 +275,20 @@ public final class PackImport {
         int firstParent = entry.sequence() > 1 ? 1 : 0;
         EventId[] parents = new EventId[references.length - firstParent];
         for (int i = 0; i < parents.length; i++) {
-            parents[i] = ids[references[firstParent + i]];
+            int reference = references[firstParent + i];
+            parents[i] = ids[reference];
+            cited[reference] = true;
+        }
+        PackOrigin origin = originsByKey.get(entry.origin());
+        if (origin == null) {
+            origin = new PackOrigin();
+            originsByKey.put(entry.origin(), origin);
+        }
+        origins[index] = origin;
+        mayRepeatEvents |= entry.sequence() <= origin.lastSequence;
+        origin.lastSequence = entry.sequence();
+        if (firstParent == 1) {
+            cited[references[0]] = true;
         }
         Event event = registry.codec.createEvent(
                 references.length == 0 ? EventId.ZERO : room.getId().createEventId(),
@@ -266,40 +308,40 @@ public final class PackImport {
 
     /** Goes backward, so that one look-up settles all earlier events of a chain. */
     private void findDuplicates() {
-        Set<EventId> newIds = HashSet.newHashSet(events.length);
+        originsByKey.forEach((key, origin) -> {
+            Origin stored = room.getChains().findOrigin(key);
+            origin.maxStoredSequence = stored == null ? 0 : stored.maxSequence;
+        });
+        Set<EventId> newIds = new HashSet<>();
         for (int index = events.length - 1; index >= 0; index--) {
             Event event = events[index];
             int reference = externalCount + index;
-            Origin origin = room.getChains().findOrigin(event.origin());
-            if (isNew(reference) && origin != null && event.sequence() <= origin.maxSequence) {
+            if (isNew(reference) && event.sequence() <= origins[index].maxStoredSequence) {
                 cost += STORED_LOOKUP_COST;
-                positions[reference] = room.findPosition(event.id(), origin);
+                positions[reference] =
+                        room.findPosition(event.id(), room.getChains().findOrigin(event.origin()));
                 if (!isNew(reference)) {
                     duplicatePositions.add(positions[reference]);
                 }
             }
             if (isNew(reference)) {
-                if (!newIds.add(event.id())) {
+                newCount++;
+                if (mayRepeatEvents && !newIds.add(event.id())) {
                     throw new MalformedDataException("pack holds event " + event.id() + " twice");
                 }
             } else if (event.sequence() > 1 && isNew(pack.entries().get(index).references()[0])) {
                 positions[pack.entries().get(index).references()[0]] = STORED_AT_UNKNOWN_POSITION;
             }
         }
-        newCount = newIds.size();
     }
 
     private void checkTipCount() {
-        BitSet cited = new BitSet(ids.length);
-        for (Pack.Entry entry : pack.entries()) {
-            for (int reference : entry.references()) {
-                cited.set(reference);
-            }
-        }
         Set<ServerKey> tipOrigins = new HashSet<>();
         int extraTipCount = 0;
-        for (int tip = cited.nextClearBit(externalCount); tip < ids.length; tip = cited.nextClearBit(tip + 1)) {
-            extraTipCount += !isNew(tip) || tipOrigins.add(events[tip - externalCount].origin()) ? 0 : 1;
+        for (int reference = externalCount; reference < ids.length; reference++) {
+            if (!cited[reference] && isNew(reference) && !tipOrigins.add(events[reference - externalCount].origin())) {
+                extraTipCount++;
+            }
         }
         if (extraTipCount > Pack.MAX_FORK_TIPS) {
             throw new MalformedDataException("pack has " + extraTipCount + " fork tips, above " + Pack.MAX_FORK_TIPS);
@@ -307,7 +349,6 @@ public final class PackImport {
     }
 
     private void checkOrigins() {
-        Map<String, ServerKey> checkedSenders = new HashMap<>();
         for (int index = 0; index < events.length; index++) {
             Event event = events[index];
             if (!isNew(externalCount + index)) {
@@ -317,8 +358,9 @@ public final class PackImport {
                 checkPrevious(event, pack.entries().get(index).references()[0]);
             }
             String sender = event.body().sender();
-            if (!event.origin().equals(checkedSenders.put(sender, event.origin()))) {
-                String serverName = getCertificate(event.origin()).name();
+            if (!sender.equals(origins[index].checkedSender)) {
+                origins[index].checkedSender = sender;
+                String serverName = getCertificate(index).name();
                 if (!event.body().isMerge() && !Identifiers.isUserOfServer(sender, serverName)) {
                     throw new MalformedDataException("sender of " + event.id() + " is not a user of " + serverName);
                 }
@@ -343,7 +385,7 @@ public final class PackImport {
     }
 
     private void checkSignatures() {
-        BitSet covered = new BitSet(ids.length);
+        boolean[] covered = new boolean[ids.length];
         IntArrayList signedIndexes = new IntArrayList();
         for (int index = events.length - 1; index >= 0; index--) {
             Pack.Entry entry = pack.entries().get(index);
@@ -352,11 +394,11 @@ public final class PackImport {
             }
             if (entry.signature() != null) {
                 signedIndexes.add(index);
-            } else if (!covered.get(externalCount + index)) {
+            } else if (!covered[externalCount + index]) {
                 throw new MalformedDataException("no signature of its origin covers " + events[index].id());
             }
             if (entry.sequence() > 1) {
-                covered.set(entry.references()[0]);
+                covered[entry.references()[0]] = true;
             }
         }
         for (int index : signedIndexes.toIntArray()) {
@@ -372,18 +414,28 @@ public final class PackImport {
     private NewRow authorizeEntry(int index) {
         Pack.Entry entry = pack.entries().get(index);
         int startPosition = room.getLength();
-        int[] parentPositions = new int[entry.references().length];
-        for (int i = 0; i < parentPositions.length; i++) {
-            int position = getPosition(entry.references()[i]);
+        int[] references = entry.references();
+        int[] parentPositions = new int[references.length];
+        int frontierCount = 0;
+        int frontier = StateGraph.EMPTY_FRONTIER;
+        for (int i = 0; i < references.length; i++) {
+            int position = positions[references[i]];
+            if (position < 0) {
+                position = getPosition(references[i]);
+            }
             parentPositions[i] = position;
-            frontiers[i] = position >= startPosition
+            int parentFrontier = position >= startPosition
                     ? frontiersAfter[position - startPosition]
                     : room.getEvent(position).getFrontierAfter();
+            if (parentFrontier != frontier) {
+                frontier = parentFrontier;
+                frontiers[frontierCount++] = frontier;
+            }
         }
-        int frontier = parentPositions.length == 0
-                ? StateGraph.EMPTY_FRONTIER
-                : room.getStateGraph().mergeFrontiers(frontiers, parentPositions.length);
-        ServerCertificate certificate = getCertificate(entry.origin());
+        if (frontierCount > 1) {
+            frontier = room.getStateGraph().mergeFrontiers(frontiers, frontierCount);
+        }
+        ServerCertificate certificate = getCertificate(index);
         NewRow row = room.authorizeEvent(
                 events[index],
                 certificate,
@@ -413,7 +465,15 @@ public final class PackImport {
         return positions[reference];
     }
 
-    private ServerCertificate getCertificate(ServerKey key) {
+    private ServerCertificate getCertificate(int index) {
+        PackOrigin origin = origins[index];
+        if (origin.certificate == null) {
+            origin.certificate = findCertificate(events[index].origin());
+        }
+        return origin.certificate;
+    }
+
+    private ServerCertificate findCertificate(ServerKey key) {
         ServerCertificate certificate = certificates.get(key);
         if (certificate == null) {
             Origin origin = room.getChains().findOrigin(key);

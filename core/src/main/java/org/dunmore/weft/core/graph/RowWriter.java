@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 
 /** Encodes the rows that {@link StoredEvent} decodes. */
 final class RowWriter {
@@ -18,12 +19,14 @@ final class RowWriter {
         EventBody body = event.body();
         byte[] signature = newRow.signature();
         boolean large = body.content().length > MAX_INLINE_CONTENT_BYTES;
+        boolean message = body.type().equals(EventTypes.MESSAGE);
         row.clear();
         row.writeByte((newRow.accepted() ? StoredEvent.ACCEPTED : 0)
                 | (cutPoint ? StoredEvent.CUT_POINT : 0)
                 | (body.isState() ? StoredEvent.STATE : 0)
                 | (body.isMerge() ? StoredEvent.MERGE : 0)
                 | (signature != null ? StoredEvent.SIGNED : 0)
+                | (message ? StoredEvent.MESSAGE_TYPE : 0)
                 | (large ? StoredEvent.LARGE_CONTENT : 0));
         event.id().write(row);
         row.writeInt(branch.index).writeInt(event.sequence());
@@ -31,15 +34,16 @@ final class RowWriter {
 
         links.clear();
         links.writeVarint(branch.origin.index).writeVarint(newRow.parentPositions().length);
-        for (int parentPosition : newRow.parentPositions()) {
-            links.writeVarint(position - parentPosition);
-        }
+        links.writeDistances(position, newRow.parentPositions());
         row.writeVarint(links.size()).writeBytes(links.getBuffer(), 0, links.size());
 
         if (signature != null) {
             row.writeBytes(signature);
         }
-        row.writeString(body.sender()).writeString(body.type());
+        row.writeString(body.sender());
+        if (!message) {
+            row.writeString(body.type());
+        }
         String stateKey = body.stateKey();
         if (stateKey != null) {
             row.writeString(stateKey);

@@ -4,6 +4,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.jspecify.annotations.Nullable;
 
 /** A view of one row of a room's log, decoded on demand. It retains a whole segment, so do not keep it for long. */
@@ -14,6 +15,7 @@ public final class StoredEvent {
     static final int MERGE = 8;
     static final int SIGNED = 16;
     static final int LARGE_CONTENT = 32;
+    static final int MESSAGE_TYPE = 64;
 
     // Offsets of the fixed-size fields. RowWriter defines the whole layout.
     static final int ID_OFFSET = 1;
@@ -111,7 +113,7 @@ public final class StoredEvent {
     public EventBody getBody() {
         ByteReader reader = skipToBody();
         String sender = reader.readTrustedString();
-        String type = reader.readTrustedString();
+        String type = hasFlag(MESSAGE_TYPE) ? EventTypes.MESSAGE : reader.readTrustedString();
         String stateKey = isState() ? reader.readTrustedString() : null;
         byte[] content = hasFlag(LARGE_CONTENT) ? log.getLargeContent(position) : reader.readBytes(reader.readVarint());
         return new EventBody(sender, type, stateKey, content);

@@ -224,11 +224,7 @@ final class OutboundStream implements Connection.Lane {
         boolean tooLarge = pack.divisible()
                 && (range.getEventCount() > 2 * targetCount || pack.byteCount() > targetCount * MAX_MEAN_CONTENT_BYTES);
         boolean tooSmall = range.getEndPosition() < limit && range.getEventCount() < MIN_TARGET_COUNT;
-        return mayRead
-                && range.getEndPosition() <= limit
-                && !tooLarge
-                && !tooSmall
-                && !range.intersects(held);
+        return mayRead && range.getEndPosition() <= limit && !tooLarge && !tooSmall && !range.intersects(held);
     }
 
     private int buildPack(EventSet held, int limit, int count) {
@@ -262,7 +258,7 @@ final class OutboundStream implements Connection.Lane {
         pendingOffset = 0;
         if (resumePoint != null
                 && resumePoint.length() < bytes.length
-                && Arrays.equals(new Sha256().hash(bytes, 0, resumePoint.length()), resumePoint.digest())) {
+                && Arrays.equals(Sha256.hash(bytes, 0, resumePoint.length()), resumePoint.digest())) {
             pendingOffset = resumePoint.length();
         }
         resumePoint = null;

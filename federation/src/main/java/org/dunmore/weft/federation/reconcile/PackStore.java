@@ -50,10 +50,11 @@ final class PackStore {
         this.sendableLength = sendableLength;
         store = context.store();
         buildAlarm = new Alarm(context.scheduler(), this::runBuildStep);
-        store.scanBackward(createRangeKey(0), createRangeKey(room.getLength()), (_, value) -> {
-            storedEndPosition = LogRange.read(new ByteReader(value)).getEndPosition();
-            return false;
-        });
+        LogRange lastRange = store.findLast(
+                createRangeKey(0),
+                createRangeKey(room.getLength()),
+                (_, value) -> LogRange.read(new ByteReader(value)));
+        storedEndPosition = lastRange == null ? 0 : lastRange.getEndPosition();
     }
 
     /** Returns the stored pack that starts at {@code startPosition}. Its bytes are loaded on demand. */
