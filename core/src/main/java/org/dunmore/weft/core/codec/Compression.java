@@ -76,7 +76,7 @@ public final class Compression {
     private static void requireSingleFrame(ByteReader frame) {
         int length = frame.getRemaining();
         if (length == 0 || Zstd.findFrameCompressedSize(frame.getBuffer(), frame.getOffset(), length) != length) {
-            throw new MalformedDataException("compressed block is not exactly one zstd frame");
+            throw new MalformedDataException("invalid zstd frame: a block must be exactly one frame");
         }
     }
 }
