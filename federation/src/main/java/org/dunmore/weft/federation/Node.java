@@ -26,6 +26,7 @@ import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
 import org.dunmore.weft.federation.gateway.MembershipOutbox;
+import org.dunmore.weft.federation.gateway.RemovalSearch;
 import org.dunmore.weft.federation.gateway.Requests;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -43,6 +44,7 @@ import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Query;
 import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 
@@ -68,6 +70,7 @@ public final class Node implements Protocol, RoomGateway {
     private final MembershipOutbox outbox;
     private final HandOvers handOvers;
     private final DirectOffers directOffers;
+    private final RemovalSearch removalSearch;
 
     public Node(
             ServerIdentity identity,
@@ -95,6 +98,7 @@ public final class Node implements Protocol, RoomGateway {
         inviteInbox = new InviteInbox(context);
         outbox = new MembershipOutbox(context, peers);
         directOffers = new DirectOffers(context, peers);
+        removalSearch = new RemovalSearch(context, peers, replicator);
         peers.start();
         DirectorySweep.startIfNeeded(context, peers);
         new MemberAudit(context, peers, replicator).scheduleAudit();
@@ -297,6 +301,7 @@ public final class Node implements Protocol, RoomGateway {
                 case Response response -> requests.handleResponse(connection, response);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
+                case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Receipt receipt -> {
                     outbox.handleReceipt(connection, receipt);
                     handOvers.handleReceipt(connection, receipt);

@@ -1,12 +1,18 @@
 package org.dunmore.weft.federation.gateway;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
@@ -18,30 +24,52 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Receipt;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Offers this server's last event in a room to the members until one holds it. That is needed after its first user
+ * Offers this server's last events in a room to the members until they hold them. That is needed after its first user
  * joins and after its last user leaves, when the members do not count it among themselves.
  */
 public final class HandOvers {
     private static final long POLL_MILLIS = 100;
 
-    /** A member that has not fetched the event in this time loses its turn to the next. */
-    private static final long TURN_MILLIS = 3000;
+    /** Each time that this passes without enough receipts, one more member is asked. */
+    private static final long ESCALATION_MILLIS = 3000;
+
+    /** A hostile member may confirm events and withhold them. A joined server repairs that; one that has left cannot. */
+    private static final int HOLDERS_AFTER_LEAVING = 3;
+
+    /** The offers on one connection. */
+    private static final class Exchange {
+        final Backoff backoff = new Backoff(100, 30_000);
+        final Set<EventId> unconfirmedIds;
+
+        Exchange(List<EventId> eventIds) {
+            unconfirmedIds = new LinkedHashSet<>(eventIds);
+        }
+    }
 
     private static final class Task {
         final RoomReplica replica;
-        final Backoff backoff = new Backoff(100, 5000);
+        final List<EventId> eventIds;
+        final int requiredCount;
+        final long startMillis;
+        final Set<Peer> holders = new HashSet<>();
+        final Map<Connection, Exchange> exchanges = new LinkedHashMap<>();
 
-        @Nullable
-        Peer target;
-
-        long turnEndMillis;
-        int turnCount;
-
-        Task(RoomReplica replica) {
+        Task(RoomReplica replica, List<EventId> eventIds, long startMillis) {
             this.replica = replica;
+            this.eventIds = eventIds;
+            this.startMillis = startMillis;
+            requiredCount = replica.isJoined() ? 1 : HOLDERS_AFTER_LEAVING;
+        }
+
+        byte[] getKey() {
+            return Table.HANDED_OVER_ROOMS.createKey(replica.getRoom().getNumber());
+        }
+
+        byte[] computeDigest() {
+            return Sha256.hash(
+                    new ByteWriter().writeList(eventIds, EventId::write).toByteArray());
         }
     }
 
@@ -53,68 +81,94 @@ public final class HandOvers {
     public HandOvers(NodeContext context, PeerManager peers) {
         this.context = context;
         this.peers = peers;
-        alarm = new Alarm(context.scheduler(), this::sendOffers);
+        alarm = new Alarm(context.scheduler(), this::advanceTasks);
     }
 
-    /** Starts offering, unless a member is known to hold this server's last event. */
+    /** Starts offering, unless the members are known to hold this server's last events. */
     public void startHandOver(RoomReplica replica) {
+        Room room = replica.getRoom();
+        List<EventId> eventIds = findOwnEnds(room);
         context.scheduler().runAfterSync(() -> {
-            tasks.put(replica.getRoom().getId(), new Task(replica));
-            alarm.wakeNow();
+            Task task = new Task(replica, eventIds, context.scheduler().getNow());
+            tasks.remove(room.getId());
+            if (!eventIds.isEmpty() && !Arrays.equals(context.store().get(task.getKey()), task.computeDigest())) {
+                tasks.put(room.getId(), task);
+                alarm.wakeNow();
+            }
         });
     }
 
     public void handleReceipt(Connection connection, Receipt receipt) {
         Task task = tasks.get(receipt.roomId());
-        if (task != null
-                && receipt.settled()
-                && connection.getPeer().equals(task.target)
-                && receipt.eventId().equals(findOwnHead(task))) {
-            tasks.remove(receipt.roomId());
-            context.store().put(getKey(task), receipt.eventId().toBytes());
+        Exchange exchange = task == null ? null : task.exchanges.get(connection);
+        if (task != null && exchange != null && receipt.settled()) {
+            exchange.unconfirmedIds.remove(receipt.eventId());
+            if (exchange.unconfirmedIds.isEmpty()) {
+                task.exchanges.remove(connection);
+                task.holders.add(connection.getPeer());
+                alarm.wakeNow();
+            }
         }
     }
 
-    private void sendOffers() {
+    private void advanceTasks() {
         long now = context.scheduler().getNow();
         for (Task task : List.copyOf(tasks.values())) {
-            EventId headId = findOwnHead(task);
-            if (headId == null
-                    || task.replica.getMembers().isEmpty()
-                    || Arrays.equals(context.store().get(getKey(task)), headId.toBytes())) {
+            List<Peer> members = task.replica.getMembers().stream()
+                    .filter(member -> !task.holders.contains(member))
+                    .toList();
+            if (members.isEmpty() || task.holders.size() >= task.requiredCount) {
                 tasks.remove(task.replica.getRoom().getId());
-                continue;
+                if (task.requiredCount == HOLDERS_AFTER_LEAVING && !task.holders.isEmpty()) {
+                    context.store().put(task.getKey(), task.computeDigest());
+                }
+            } else {
+                openExchanges(task, members, now);
+                sendOffers(task, now);
+                alarm.wakeAfter(now - task.startMillis < ESCALATION_MILLIS ? POLL_MILLIS : 10 * POLL_MILLIS);
             }
-            if (task.target == null || now >= task.turnEndMillis) {
-                task.target = selectTarget(task);
-                task.turnEndMillis = now + TURN_MILLIS + 8L * task.target.getRoundTripMillis();
-            }
-            peers.getDialer()
-                    .demand(task.target, task.turnCount <= 8 ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
-            Connection connection = task.target.getConnection();
-            if (connection != null && now >= task.backoff.getEndMillis()) {
-                task.backoff.recordFailure(now);
-                connection.send(new Offer(task.replica.getRoom().getId(), headId));
-            }
-            alarm.wakeAfter(task.turnCount == 1 ? POLL_MILLIS : 10 * POLL_MILLIS);
         }
     }
 
-    /** Takes connected members on every other turn, and all members in rotation on the rest. */
-    private Peer selectTarget(Task task) {
-        List<Peer> members = task.replica.getMembers();
-        List<Peer> connected = members.stream().filter(Peer::isConnected).toList();
-        int turn = task.turnCount++;
-        List<Peer> candidates = turn % 2 == 0 && !connected.isEmpty() ? connected : members;
-        return candidates.get(turn / 2 % candidates.size());
+    /** Uses the connected members first. Beyond them it dials one at a time, and probes those that did not answer. */
+    private void openExchanges(Task task, List<Peer> members, long now) {
+        task.exchanges.keySet().removeIf(connection -> !connection.isOpen());
+        long exchangeCount = task.requiredCount - task.holders.size() + (now - task.startMillis) / ESCALATION_MILLIS;
+        for (Peer member : members) {
+            Connection connection = member.getConnection();
+            if (connection != null && task.exchanges.size() < exchangeCount) {
+                task.exchanges.computeIfAbsent(connection, _ -> new Exchange(task.eventIds));
+            }
+        }
+        if (task.exchanges.size() < exchangeCount) {
+            members.stream()
+                    .filter(member -> !member.isConnected() && !member.isUnreachable())
+                    .findFirst()
+                    .ifPresent(member -> peers.getDialer().demand(member, Dialer.Demand.CONNECT));
+            Dialer.Demand probe = task.holders.isEmpty() ? Dialer.Demand.PARENT_PROBE : Dialer.Demand.PROBE;
+            members.stream()
+                    .filter(Peer::isUnreachable)
+                    .forEach(member -> peers.getDialer().demand(member, probe));
+        }
     }
 
-    private @Nullable EventId findOwnHead(Task task) {
-        Branch branch = context.rooms().findOwnBranch(task.replica.getRoom());
-        return branch == null ? null : branch.getHeadId();
+    private static void sendOffers(Task task, long now) {
+        task.exchanges.forEach((connection, exchange) -> {
+            if (now >= exchange.backoff.getEndMillis()) {
+                exchange.backoff.recordFailure(now);
+                exchange.unconfirmedIds.forEach(
+                        id -> connection.send(new Offer(task.replica.getRoom().getId(), id)));
+            }
+        });
     }
 
-    private static byte[] getKey(Task task) {
-        return Table.HANDED_OVER_ROOMS.createKey(task.replica.getRoom().getNumber());
+    /** Returns the ends of this server's chains, under any of its keys, that may not be in the past of one another. */
+    private List<EventId> findOwnEnds(Room room) {
+        return room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(context.getServerName()))
+                .flatMap(origin -> origin.getBranches().stream()
+                        .filter(branch -> branch.isTip() || branch.equals(origin.getLatestBranch())))
+                .map(Branch::getHeadId)
+                .toList();
     }
 }

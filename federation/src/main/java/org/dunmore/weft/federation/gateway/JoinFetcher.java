@@ -30,14 +30,23 @@ import org.jspecify.annotations.Nullable;
 public final class JoinFetcher {
     private static final int MAX_CANDIDATES = 24;
     private static final int MAX_WAITING_JOINS = 4096;
-    private static final int MAX_RECONNECT_COUNT = 3;
+
     private static final long POLL_MILLIS = 50;
 
-    /** How long a join waits for gossip to name a candidate server, as it must just after a first start. */
+    /** How long a join waits for gossip to name a candidate server, once a peer is connected. */
     private static final long DIRECTORY_TIMEOUT_MILLIS = 4000;
 
+    /** After these times without a connection the next candidate is tried, and the first keeps being dialed. */
     private static final long CONNECT_TIMEOUT_MILLIS = 8000;
+
     private static final long UNREACHABLE_TIMEOUT_MILLIS = 1000;
+
+    /** How long after its request, or its last new event, a join waits for a source that does not answer at all. */
+    private static final long SILENT_SOURCE_TIMEOUT_MILLIS = 15_000;
+
+    /** The same for a source that has answered a dial, as an overloaded one does, and for the seeds of a new server. */
+    private static final long SLOW_SOURCE_TIMEOUT_MILLIS = 50_000;
+
     private static final long STALL_TIMEOUT_MILLIS = 15_000;
 
     /** A source whose bytes bring no event in this time goes behind the other candidates, and the time doubles. */
@@ -89,24 +98,33 @@ public final class JoinFetcher {
         private final RoomId roomId;
         private final String userId;
         private final List<String> candidateServers;
-        private final long directoryDeadline;
-        private int reconnectCount;
+        private final long requestMillis;
+
+        /** The time of the request or of the last attempt that brought events, and the room's length then. */
+        private long progressMillis;
+
+        private int progressLength;
+
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
         private final Set<Peer> triedPeers = new HashSet<>();
 
-        /** The tried peers to which no connection opened. */
+        /** The likely sources to which no connection opened, or whose connection broke. */
         private final Set<Peer> unreachedPeers = new LinkedHashSet<>();
 
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
         private boolean anyForbidden;
+        private boolean forbiddenByNamedServer;
+        private boolean anyTransferBroke;
         private int attemptNumber;
 
         Join(RoomId roomId, String userId, List<String> candidateServers) {
             this.roomId = roomId;
             this.userId = userId;
             this.candidateServers = candidateServers;
-            directoryDeadline = context.scheduler().getNow() + DIRECTORY_TIMEOUT_MILLIS;
+            requestMillis = context.scheduler().getNow();
+            progressMillis = requestMillis;
+            progressLength = getRoomLength();
         }
 
         void start() {
@@ -116,7 +134,11 @@ public final class JoinFetcher {
                     .allMatch(Objects::nonNull);
             if (isJoined(roomId)) {
                 finish(null);
-            } else if (!known && now < directoryDeadline) {
+            } else if (!known
+                    && now - requestMillis
+                            < (peers.getConnections().isEmpty()
+                                    ? SLOW_SOURCE_TIMEOUT_MILLIS
+                                    : DIRECTORY_TIMEOUT_MILLIS)) {
                 context.scheduler().schedule(now + POLL_MILLIS, this::start);
             } else {
                 collectCandidates();
@@ -140,12 +162,20 @@ public final class JoinFetcher {
 
         private void tryNextCandidate() {
             attemptNumber++;
+            if (getRoomLength() > progressLength) {
+                progressLength = getRoomLength();
+                progressMillis = context.scheduler().getNow();
+            }
             if (isJoined(roomId)) {
                 finish(null);
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
                 unreachedPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
+            } else if (mayRetry()) {
+                unreachedPeers.forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.CONNECT));
+                unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
+                context.scheduler().schedule(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
             } else if (anyForbidden) {
                 finish(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
@@ -157,6 +187,24 @@ public final class JoinFetcher {
             } else {
                 finish(new RemoteFailureException(
                         RemoteFailureException.Reason.NOT_FOUND, "no server knows room " + roomId));
+            }
+        }
+
+        private boolean mayRetry() {
+            boolean anyAnswered = anyTransferBroke
+                    || unreachedPeers.stream().anyMatch(peer -> peer.getLastReachedMillis() >= requestMillis);
+            return !unreachedPeers.isEmpty()
+                    && !forbiddenByNamedServer
+                    && !isEmptyLocalRoom()
+                    && context.scheduler().getNow() - progressMillis
+                            < (anyAnswered ? SLOW_SOURCE_TIMEOUT_MILLIS : SILENT_SOURCE_TIMEOUT_MILLIS);
+        }
+
+        /** Remembers {@code peer} for a retry, unless it is a candidate only because it happened to be connected. */
+        private void recordUnreached(Peer peer) {
+            RoomReplica replica = replicator.findReplica(roomId);
+            if (candidateServers.contains(peer.getName()) || (replica != null && replica.isMember(peer.getName()))) {
+                unreachedPeers.add(peer);
             }
         }
 
@@ -174,9 +222,11 @@ public final class JoinFetcher {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 Connection connection = requireNonNull(peer.getConnection());
                 link.fetchForJoin(userId, status -> {
-                    if (!connection.isOpen() && reconnectCount++ < MAX_RECONNECT_COUNT) {
-                        candidates.addFirst(peer);
+                    if (!connection.isOpen()) {
+                        anyTransferBroke |= getRoomLength() > progressLength;
+                        recordUnreached(peer);
                     }
+                    forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
                     handleStatus(status);
                 });
                 watchProgress(link, attemptNumber, now);
@@ -185,7 +235,7 @@ public final class JoinFetcher {
                     > (peer.isUnreachable()
                             ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
                             : CONNECT_TIMEOUT_MILLIS)) {
-                unreachedPeers.add(peer);
+                recordUnreached(peer);
                 handleStatus(null);
             } else {
                 peers.getDialer().demand(peer, Dialer.Demand.CONNECT);

@@ -3,10 +3,12 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.RemovalHint;
 
 /**
  * Tells a peer of its removal if its announced tips show that it has missed it. Nothing else would: the server that
@@ -90,6 +92,10 @@ final class RemovalNotice {
                 position = removalPosition;
                 connection.send(new Announce(
                         room.getId(), List.of(room.getEvent(position).getId())));
+            } else {
+                Origin writer = room.getOrigin(room.getEvent(removalPosition));
+                connection.send(
+                        new RemovalHint(room.getId(), writer.getCertificate().name()));
             }
         }
         connection.chargeOverhead(cost, "history after its removal");

@@ -39,6 +39,9 @@ public final class RoomReplica {
     /** How long a send after a start waits for this server's own chain, which an old disk may lack. */
     private static final long RECOVERY_TIMEOUT_MILLIS = 2000;
 
+    /** The same while the room is being fetched from its start, which a hostile source can prolong. */
+    private static final long RESTORE_TIMEOUT_MILLIS = 30_000;
+
     private final Replicator replicator;
     private final NodeContext context;
     private final Scheduler scheduler;
@@ -92,6 +95,7 @@ public final class RoomReplica {
             finishRecovery();
         }
         scheduler.schedule(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
+        scheduler.schedule(getNow() + RESTORE_TIMEOUT_MILLIS, this::finishRecovery);
         alarm.wakeNow();
     }
 

@@ -130,6 +130,9 @@ public sealed interface Message {
      */
     record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements RoomMessage {}
 
+    /** Says that the receiver is not in the room, by an event of {@code writerName} that the sender cannot prove. */
+    record RemovalHint(RoomId roomId, String writerName) implements RoomMessage {}
+
     /** Asks which servers behind an eager link hold an event. Answered by a {@link Response} with their name hashes. */
     record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
 

@@ -32,6 +32,7 @@ import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.Query;
 import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
@@ -72,6 +73,7 @@ public final class MessageCodec {
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
             case Backlog m -> writeHeader(30, m, out).writeVarint(m.eventCount());
+            case RemovalHint m -> writeHeader(21, m, out).writeString(m.writerName());
             case HeadsRequest m -> writeHeader(22, m, out);
             case Heads m -> writeHeader(23, m, out).writeList(m.heads(), Head::write);
             case UnknownRoom m -> writeHeader(24, m, out);
@@ -139,6 +141,7 @@ public final class MessageCodec {
             case 19 -> readSubscribe(roomId, in);
             case 20 -> new Unsubscribe(roomId);
             case 30 -> new Backlog(roomId, in.readVarint());
+            case 21 -> new RemovalHint(roomId, in.readString(Identifiers.MAX_BYTES, "server name"));
             case 22 -> new HeadsRequest(roomId);
             case 23 -> new Heads(roomId, readHeads(in));
             case 24 -> new UnknownRoom(roomId);

@@ -28,6 +28,7 @@ import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.Query;
 import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
@@ -68,6 +69,7 @@ class MessageCodecTest {
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
             new Receipt(room, id, true, List.of(id)),
+            new RemovalHint(room, "west.test"),
             new HoldersQuery(room, 6, id, 500));
 
     @Test

@@ -2,7 +2,6 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
@@ -36,26 +35,43 @@ final class ConvergenceRule {
     }
 
     private static boolean isSettled(Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
-        if (simulation.getNetwork().canDial(server, member)) {
+        if (canConnect(simulation, server, member)) {
             return hasReachedMember(simulation, server, room, member);
         }
         // A member behind NAT that has lost the room must find it by dialing the servers in its directory.
         return member.findRoom(room.getId()) != null
                 || !server.isJoined(room.getId())
                 || !simulation.getNetwork().canDial(member, server)
-                || member.getNode().getPeerStatuses().stream()
-                        .noneMatch(peer -> peer.name().equals(server.getName()) && peer.descriptor() != null);
+                || !knowsAddress(member, server);
     }
 
-    /** A joined server holds the same events as {@code member}. Any other has handed its last event to some server. */
+    /** Returns whether {@code server} can dial {@code member}, and has its address or can ask another server for it. */
+    private static boolean canConnect(Simulation simulation, SimulatedServer server, SimulatedServer member) {
+        return simulation.getNetwork().canDial(server, member)
+                && simulation.getServers().stream()
+                        .anyMatch(other -> !other.equals(server)
+                                && simulation.getNetwork().canDial(server, other)
+                                && (knowsAddress(server, other)
+                                        || server.getSeeds().contains(other)));
+    }
+
+    private static boolean knowsAddress(SimulatedServer server, SimulatedServer other) {
+        return server.getNode().getPeerStatuses().stream()
+                .anyMatch(peer -> peer.name().equals(other.getName()) && peer.descriptor() != null);
+    }
+
+    /** A joined server holds the same events as {@code member}. Any other has handed its own to an honest server. */
     private static boolean hasReachedMember(
             Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
         if (server.isJoined(room.getId())) {
             return simulation.hasConverged(room.getId(), List.of(server, member))
                     || hasUnprovableRemoval(server, room, member);
         }
-        Branch branch = server.getNode().getRooms().findOwnBranch(room);
-        return branch == null || !member.isJoined(room.getId()) || simulation.checker.isReplicated(branch.getHeadId());
+        return !member.isJoined(room.getId())
+                || room.getChains().getOrigins().stream()
+                        .filter(origin -> origin.getCertificate().name().equals(server.getName()))
+                        .flatMap(origin -> origin.getBranches().stream())
+                        .allMatch(branch -> simulation.checker.isReplicated(branch.getHeadId()));
     }
 
     /**

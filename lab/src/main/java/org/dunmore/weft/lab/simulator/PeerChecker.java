@@ -5,8 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -18,7 +25,12 @@ import org.dunmore.weft.federation.wire.PackCodec;
 
 /** Checks how honest servers treat their peers: what they let them read, and whom they throttle. */
 final class PeerChecker implements Simulation.FrameListener {
+    private static final Set<String> REMOVING_TYPES =
+            Set.of(EventTypes.MEMBER, EventTypes.JOIN_RULES, EventTypes.POWER_LEVELS);
+
     private record StreamKey(SimulatedServer source, SimulatedServer subscriber, int streamId) {}
+
+    private record EventKey(ServerKey origin, int sequence, long timestamp) {}
 
     private final Simulation simulation;
     private final Map<StreamKey, Message.Subscribe> subscriptions = new HashMap<>();
@@ -76,7 +88,7 @@ final class PeerChecker implements Simulation.FrameListener {
         return !suspension.evidence().startsWith("delivered");
     }
 
-    /** A right ends at a state event, so a server without one is never sent an event after the last state event. */
+    /** A server without a right is sent only the past of events that can end a join, and only if it ever had one. */
     private static void checkReadRight(
             SimulatedServer source, SimulatedServer target, Message.Subscribe subscribe, byte[] pack) {
         Room room = source.findRoom(subscribe.roomId());
@@ -85,14 +97,30 @@ final class PeerChecker implements Simulation.FrameListener {
                 || mayJoin(room.getCurrentState(), subscribe.joiningUser())) {
             return;
         }
-        Pack.Entry last = PackCodec.decode(pack).entries().getLast();
-        for (int position = room.getLength() - 1; !room.getEvent(position).isState(); position--) {
-            StoredEvent event = room.getEvent(position);
-            if (event.getSequence() == last.sequence()
-                    && event.getTimestamp() == last.timestamp()
-                    && room.getOrigin(event).getCertificate().key().equals(last.origin())) {
-                throw new AssertionError(
-                        source + " sent " + event.getId() + " to " + target + ", which may not read it");
+        List<StoredEvent> events =
+                IntStream.range(0, room.getLength()).mapToObj(room::getEvent).toList();
+        List<StoredEvent> stateEvents = events.stream()
+                .filter(event -> event.isState() && event.isAccepted())
+                .toList();
+        boolean hasJoined = stateEvents.stream()
+                .anyMatch(event -> event.getBody().type().equals(EventTypes.MEMBER)
+                        && Identifiers.isUserOfServer(event.getSender(), target.getName()));
+        EventSet permitted = EventSet.computeCausalPast(
+                room,
+                stateEvents.stream()
+                        .filter(event -> hasJoined
+                                && REMOVING_TYPES.contains(event.getBody().type()))
+                        .mapToInt(StoredEvent::getPosition)
+                        .toArray());
+        Set<EventKey> permittedKeys = events.stream()
+                .filter(permitted::contains)
+                .map(event -> new EventKey(
+                        room.getOrigin(event).getCertificate().key(), event.getSequence(), event.getTimestamp()))
+                .collect(Collectors.toSet());
+        for (Pack.Entry entry : PackCodec.decode(pack).entries()) {
+            EventKey key = new EventKey(entry.origin(), entry.sequence(), entry.timestamp());
+            if (!permittedKeys.contains(key)) {
+                throw new AssertionError(source + " sent " + key + " to " + target + ", which may not read it");
             }
         }
     }

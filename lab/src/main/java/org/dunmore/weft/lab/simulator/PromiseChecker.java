@@ -36,6 +36,10 @@ final class PromiseChecker {
         final boolean accepted;
         final byte[] stateDigest;
         boolean replicated;
+        boolean hasHonestReplica;
+
+        /** Whether its first holder has started with it. What survives a crash is durable from then on. */
+        boolean reloaded;
 
         KnownEvent(ServerProcess firstHolder, boolean accepted, byte[] stateDigest) {
             this.firstHolder = firstHolder;
@@ -69,6 +73,11 @@ final class PromiseChecker {
         for (Room room : rooms.getRooms()) {
             checkedLengths.put(room.getId(), room.getLength());
             checkTips(server, room);
+            for (int position = 0; position < room.getLength(); position++) {
+                KnownEvent known =
+                        requireNonNull(knownEvents.get(room.getEvent(position).getId()));
+                known.reloaded |= known.firstHolder.getServer().equals(server);
+            }
         }
         rooms.addAppendListener(room -> {
             Integer checkedLength = checkedLengths.put(room.getId(), room.getLength());
@@ -110,9 +119,9 @@ final class PromiseChecker {
         confirmations.remove(server);
     }
 
-    /** Returns whether a second server has ever stored the event. */
+    /** Returns whether an honest server other than the first holder has ever stored the event. */
     boolean isReplicated(EventId eventId) {
-        return requireNonNull(knownEvents.get(eventId)).replicated;
+        return requireNonNull(knownEvents.get(eventId)).hasHonestReplica;
     }
 
     int getEventCount() {
@@ -154,13 +163,13 @@ final class PromiseChecker {
                 server,
                 firstServer,
                 id);
+        known.hasHonestReplica |= server.isHonest() && !server.equals(firstServer);
         if (!server.equals(firstServer) && !known.replicated) {
             known.replicated = true;
-            // What survives a crash is durable from then on.
             require(
                     !firstServer.isHonest()
                             || !firstServer.equals(getOriginServer(room, event))
-                            || known.firstHolder.isStopped()
+                            || known.reloaded
                             || known.firstHolder.disk.getDurableWriteCount() >= known.writeCount,
                     "P1: %s sent its event %s before it was durable",
                     firstServer,

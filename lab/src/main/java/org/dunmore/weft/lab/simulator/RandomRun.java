@@ -11,6 +11,9 @@ final class RandomRun {
     /** Convergence must last this long, so that the effects of frames in flight are checked too. */
     private static final long STABLE_MILLIS = 4000;
 
+    /** The limit for joins that wait for hostile sources, one after another. */
+    private static final long SLOW_JOIN_MILLIS = 1_200_000;
+
     /** What a run did. {@code convergenceMillis} is the longest that it took to converge. */
     record Summary(long stepCount, int eventCount, long faultCount, long simulatedMillis, long convergenceMillis) {}
 
@@ -59,6 +62,10 @@ final class RandomRun {
             faults.repairFaults(0);
         }
         awaitConvergence(workload);
+        simulation.runUntil(
+                () -> workload.findPendingRequest(true) == null,
+                SLOW_JOIN_MILLIS,
+                () -> "P3: no response to " + workload.findPendingRequest(true));
         faults.restartSomeServers();
         workload.sendFromAllMembers();
         awaitConvergence(workload);
@@ -88,7 +95,7 @@ final class RandomRun {
         long violationMillis = startMillis;
         while (simulation.getNowMillis() - violationMillis < STABLE_MILLIS) {
             simulation.runFor(CHECK_INTERVAL_MILLIS);
-            String request = workload.findPendingRequest();
+            String request = workload.findPendingRequest(false);
             String violation =
                     request != null ? "P3: no response to " + request : ConvergenceRule.findViolation(simulation);
             if (violation != null) {

@@ -48,7 +48,10 @@ final class RandomWorkload {
     }
 
     /** P3: a server that has run this long confirms a send without waiting for any other. */
-    private static final long RECOVERY_MILLIS = 35_000;
+    private static final long RECOVERY_MILLIS = 2000;
+
+    /** The same in a room that the server did not hold at its start, and may be fetching back. */
+    private static final long ROOM_RECOVERY_MILLIS = 35_000;
 
     private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
     private static final int CHECKPOINT_EVENT_COUNT = 8192;
@@ -58,6 +61,7 @@ final class RandomWorkload {
             ServerProcess process,
             SimulatedServer source,
             RoomId roomId,
+            boolean isJoin,
             CompletableFuture<?> response,
             String description) {}
 
@@ -170,12 +174,12 @@ final class RandomWorkload {
 
     /** Returns the description of a request that a running honest server has not answered, or null. */
     @Nullable
-    String findPendingRequest() {
+    String findPendingRequest(boolean includesSlowJoins) {
         requests.removeIf(request -> request.response.isDone()
                 || request.process.isStopped()
                 || !request.process.getServer().isHonest());
         return requests.stream()
-                .filter(this::isResponseDue)
+                .filter(request -> includesSlowJoins || isResponseDue(request))
                 .map(Request::description)
                 .findFirst()
                 .orElse(null);
@@ -190,6 +194,7 @@ final class RandomWorkload {
     private boolean isResponseDue(Request request) {
         SimulatedServer server = request.process.getServer();
         return simulation.getServers().stream().allMatch(SimulatedServer::isHonest)
+                || !request.isJoin
                 || server.isJoined(request.roomId)
                 || (request.source.isHonest()
                         && simulation.getNetwork().canDial(server, request.source)
@@ -209,6 +214,7 @@ final class RandomWorkload {
                 user.server().getProcess(),
                 source,
                 roomId,
+                action.startsWith(Action.JOIN.name()),
                 call.get().whenComplete((result, failure) -> {
                     lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
                     simulation.trace(() -> description + " -> " + (failure == null ? result : failure.getMessage()));
@@ -223,7 +229,10 @@ final class RandomWorkload {
         }
         ServerProcess process = user.server().getProcess();
         CompletableFuture<?> response = user.sendMessage(roomId);
-        if (user.server().isHonest() && isJoined(user, roomId) && process.getMonotonicMillis() > RECOVERY_MILLIS) {
+        if (user.server().isHonest()
+                && isJoined(user, roomId)
+                && process.getMonotonicMillis()
+                        > (process.hasStartedWith(roomId) ? RECOVERY_MILLIS : ROOM_RECOVERY_MILLIS)) {
             int pauseCount = process.getPauseCount();
             boolean paused = process.isPaused();
             simulation.schedule(CONFIRMATION_TIMEOUT_MILLIS, () -> {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.view.AutoSealPolicy;
@@ -42,6 +43,7 @@ public final class ServerProcess implements TimeSource {
     private final long startMillis;
     private final Node node;
     private final ViewRegistry views;
+    private final List<RoomId> initialRoomIds;
     private final Long2ObjectOpenHashMap<SimulatedConnection> connectionsById = new Long2ObjectOpenHashMap<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -66,6 +68,7 @@ public final class ServerProcess implements TimeSource {
         disk = new SimulatedDisk(store);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         views = new ViewRegistry(disk, node.getRooms());
+        initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
         protocol = node;
     }
 
@@ -131,6 +134,10 @@ public final class ServerProcess implements TimeSource {
 
     Protocol getProtocol() {
         return protocol;
+    }
+
+    boolean hasStartedWith(RoomId roomId) {
+        return initialRoomIds.contains(roomId);
     }
 
     boolean isStopped() {

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.event.EventBody;
@@ -83,7 +84,7 @@ public final class SimulateCommand implements Callable<Integer> {
         if (printsFrames) {
             simulation.traceFrames();
         }
-        runSeed(seed, run).ifPresent(failure -> {
+        runSeed(seed, _ -> run).ifPresent(failure -> {
             simulation.getServers().stream()
                     .filter(SimulatedServer::isRunning)
                     .forEach(server -> traceLogs(simulation, server));
@@ -105,16 +106,16 @@ public final class SimulateCommand implements Callable<Integer> {
             for (int index = 0; index < threadCount; index++) {
                 executor.execute(() -> {
                     for (long seed = nextSeed.getAndIncrement(); seed <= lastSeed; seed = nextSeed.getAndIncrement()) {
-                        var _ = runSeed(seed, new RandomRun(seed));
+                        var _ = runSeed(seed, RandomRun::new);
                     }
                 });
             }
         }
     }
 
-    private Optional<Throwable> runSeed(long seed, RandomRun run) {
+    private Optional<Throwable> runSeed(long seed, LongFunction<RandomRun> runFactory) {
         try {
-            recordSummary(run.run());
+            recordSummary(runFactory.apply(seed).run());
             return Optional.empty();
         } catch (RuntimeException | Error e) {
             recordFailure(seed, e);

@@ -133,17 +133,11 @@ public final class SimulatedServer {
 
     public void start() {
         requireStopped();
-        List<SimulatedServer> seedServers = seeds != null
-                ? seeds
-                : simulation.getServers().stream()
-                        .filter(server -> !server.behindNat)
-                        .limit(3)
-                        .toList();
         NodeSettings settings = new NodeSettings(
                 behindNat ? List.of() : List.of(getAddress()),
                 site,
                 metered,
-                seedServers.stream().map(SimulatedServer::getAddress).toList());
+                getSeeds().stream().map(SimulatedServer::getAddress).toList());
         powered = true;
         process = new ServerProcess(simulation, this, store, settings);
         simulation.checker.watchProcess(process);
@@ -192,6 +186,15 @@ public final class SimulatedServer {
 
     String getAddress() {
         return name + ":8448";
+    }
+
+    List<SimulatedServer> getSeeds() {
+        return seeds != null
+                ? seeds
+                : simulation.getServers().stream()
+                        .filter(server -> !server.behindNat)
+                        .limit(3)
+                        .toList();
     }
 
     boolean isBehindNat() {

@@ -71,7 +71,7 @@ class RandomMessageTest {
         private Message drawMessage(PeerConnection peer) {
             RandomGenerator random = context.random;
             RoomId roomId = random.nextInt(10) == 0 ? new RoomId(drawId()) : context.room.getId();
-            return switch (random.nextInt(13)) {
+            return switch (random.nextInt(14)) {
                 case 0 -> new Link(roomId, pickElement(List.of(LinkMode.values())));
                 case 1 -> new Announce(roomId, drawList(this::drawId));
                 case 2 -> new Presence(roomId, drawList(random::nextInt));
@@ -91,6 +91,7 @@ class RandomMessageTest {
                                     EventTypes.MEMBER,
                                     "@u0:" + peer.serverName,
                                     pickElement(CONTENTS.subList(2, 5)))));
+                case 12 -> new Message.RemovalHint(roomId, "s" + random.nextInt(6) + ".weft.test");
                 case 11 ->
                     new StreamStatus(
                             peer.getStreamId(context.room),

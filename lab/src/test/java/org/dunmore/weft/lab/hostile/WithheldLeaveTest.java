@@ -1,0 +1,39 @@
+package org.dunmore.weft.lab.hostile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Test;
+
+class WithheldLeaveTest {
+    private static final int LEAVING_INDEX = 3;
+
+    /** The leaving server reaches only the withholding one at first. Afterwards no member can dial it. */
+    @Test
+    void lastEventsReachHonestMembersAlthoughAHostileOneConfirmedThem() {
+        AttackFixture fixture = new AttackFixture(1, 4, List.of(new AttackFixture.Attacker(1, Behavior.WITHHOLD)));
+        Simulation simulation = fixture.simulation;
+        SimulatedServer leaving = simulation.getServer(LEAVING_INDEX);
+        leaving.kill();
+        leaving.setBehindNat(true);
+        leaving.setMetered(true);
+        leaving.setSeeds(simulation.selectServers(1));
+        simulation.getNetwork().cut(List.of(leaving), simulation.selectServers(0, 2));
+        leaving.start();
+        fixture.startAttacks();
+        simulation.runFor(10_000);
+        EventId leave = simulation.await(simulation.getUser(LEAVING_INDEX).leave(fixture.roomId));
+        simulation.runFor(120_000);
+        assertThat(simulation.getServer(1).hasEvent(fixture.roomId, leave)).isTrue();
+        assertThat(simulation.getServer(0).hasEvent(fixture.roomId, leave)).isFalse();
+        simulation.getNetwork().heal();
+
+        simulation.runUntil(
+                () -> simulation.getServer(0).hasEvent(fixture.roomId, leave),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "server 0 lacks the leave event");
+    }
+}

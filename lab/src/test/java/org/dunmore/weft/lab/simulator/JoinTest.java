@@ -1,0 +1,71 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
+
+/** Server 1 joins a room of server 0. */
+class JoinTest {
+    private final Simulation simulation = new Simulation(1, 2);
+
+    /** A server without CPU time accepts TCP connections and does not finish TLS. */
+    @Test
+    void waitsForASourceWhoseHandshakesTimeOut() {
+        Fixture fixture = Fixture.create(simulation, 1);
+        fixture.getServer(0).getProcess().setPaused(true);
+        fixture.restart(1, _ -> {});
+        simulation.schedule(35_000, () -> fixture.getServer(0).getProcess().setPaused(false));
+
+        fixture.awaitEvent(0, simulation.await(startJoin(fixture)));
+    }
+
+    @Test
+    void outlastsAShortOutage() {
+        Fixture fixture = Fixture.create(simulation, 1);
+        fixture.split(1);
+        simulation.schedule(10_000, fixture.getNetwork()::heal);
+
+        fixture.awaitEvent(0, simulation.await(startJoin(fixture)));
+    }
+
+    @Test
+    void continuesOverAFlappingLinkForAsLongAsEventsArrive() {
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 400, 0);
+        Fixture fixture = Fixture.create(simulation, 1);
+        for (int batch = 0; batch < 100; batch++) {
+            simulation.await(fixture.getUser(0).sendMessages(fixture.roomId(), 50, 1000));
+        }
+        CompletableFuture<EventId> join = startJoin(fixture);
+        int contactCount = 0;
+        for (; !join.isDone() && contactCount < 50; contactCount++) {
+            simulation.runFor(15_000);
+            fixture.split(1);
+            simulation.runFor(10_000);
+            fixture.getNetwork().heal();
+        }
+
+        assertThat(contactCount).isGreaterThan(5);
+        assertThat(join).isCompleted();
+    }
+
+    @Test
+    void failsWithinTwentySecondsInASplitAndSoDoTheJoinsBehindIt() {
+        Fixture fixture = Fixture.create(simulation, 1);
+        fixture.split(1);
+        simulation.runFor(10_000);
+        List<CompletableFuture<EventId>> joins = List.of(startJoin(fixture), startJoin(fixture));
+        simulation.runFor(20_000);
+
+        assertThat(joins)
+                .allSatisfy(join ->
+                        assertThatThrownBy(() -> join.getNow(null)).cause().hasMessageContaining("is reachable"));
+    }
+
+    private static CompletableFuture<EventId> startJoin(Fixture fixture) {
+        return fixture.getUser(1).join(fixture.roomId(), fixture.getServer(0));
+    }
+}

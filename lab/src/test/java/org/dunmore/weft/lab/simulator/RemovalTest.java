@@ -1,0 +1,72 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server that is no longer in a room: it learns that, and its last events arrive. */
+class RemovalTest {
+    private static final int SERVER_COUNT = 12;
+    private static final int REMOVED_INDEX = SERVER_COUNT - 1;
+
+    /**
+     * Only the writer of the kick and server 1 see its past live. The others get it in one pack with later events, whose
+     * signatures cover it. The removed server is metered and far, so it makes few connections by itself.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsOneOfTheFewServersThatCanProveItsRemoval(boolean isWriterDown) {
+        for (long seed = 1; seed <= 5; seed++) {
+            Simulation simulation = new Simulation(seed, SERVER_COUNT);
+            List<SimulatedServer> members = simulation.getServers().subList(0, REMOVED_INDEX);
+            simulation.getNetwork().addLink(members, simulation.selectServers(REMOVED_INDEX), 10_000_000, 600, 0);
+            simulation.getServer(REMOVED_INDEX).setMetered(true);
+            simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(2)));
+            simulation.selectServers(0, 1).forEach(server -> server.setMetered(true));
+            Fixture fixture = Fixture.create(simulation, SERVER_COUNT);
+            fixture.getServer(REMOVED_INDEX).cutPower();
+            fixture.split(0, 1);
+            EventId kick = fixture.setMembership(0, REMOVED_INDEX, "leave");
+            fixture.awaitEvent(1, kick);
+            EventId later = fixture.sendMessage(0);
+            fixture.awaitEvent(1, later);
+            fixture.getNetwork().heal();
+            simulation.awaitConvergence(fixture.roomId(), members);
+            fixture.getNetwork().cut(simulation.selectServers(0), simulation.selectServers(REMOVED_INDEX));
+            fixture.getServer(REMOVED_INDEX).start();
+            if (!isWriterDown) {
+                // The writer's own offer cannot reach a server behind NAT.
+                fixture.restart(REMOVED_INDEX, server -> server.setBehindNat(true));
+                fixture.getNetwork().heal();
+                fixture.getServer(1).cutPower();
+            }
+
+            fixture.awaitEvent(REMOVED_INDEX, kick);
+            assertThat(fixture.hasEvent(REMOVED_INDEX, later)).isFalse();
+        }
+    }
+
+    /** No member can dial server 2, and it has no reason of its own to dial one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastEventsArriveAfterARestart(boolean replacesKey) {
+        Simulation simulation = new Simulation(1, 4);
+        simulation.getServer(2).setBehindNat(true);
+        simulation.getServer(2).setMetered(true);
+        simulation.getServer(2).setSeeds(simulation.selectServers(3));
+        Fixture fixture = Fixture.create(simulation, 3);
+        fixture.split(2);
+        EventId leave = simulation.await(fixture.getUser(2).leave(fixture.roomId()));
+        fixture.restart(2, server -> {
+            if (replacesKey) {
+                server.replaceKey();
+            }
+        });
+        fixture.getNetwork().heal();
+
+        fixture.awaitEvent(0, leave);
+    }
+}
