@@ -2,7 +2,6 @@ package org.dunmore.weft.lab.hostile;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.luben.zstd.Zstd;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.dunmore.weft.federation.wire.PackCodec;
 final class Forge implements Attack {
     static final String MARKER = "forged";
     private static final int PARENT_COUNT = 5000;
+    private static final int ZSTD_BLOCK_BYTES = 128 << 10;
     private static final int BOMB_BYTES = 64 << 20;
 
     enum Kind {
@@ -131,15 +131,16 @@ final class Forge implements Attack {
     }
 
     private static byte[] createBomb(int declaredBytes) {
-        byte[] frame = Zstd.compress(new byte[1 << 20]);
-        ByteWriter frames = new ByteWriter();
-        for (int count = 0; count < BOMB_BYTES >> 20; count++) {
-            frames.writeBytes(frame);
+        // One frame with no declared size and a window of one block. Each block repeats a zero byte (RFC 8878, 3.1.1).
+        ByteWriter frame = new ByteWriter().writeInt(0x28B52FFD).writeByte(0).writeByte(0x38);
+        for (int remainingCount = BOMB_BYTES / ZSTD_BLOCK_BYTES; remainingCount > 0; remainingCount--) {
+            int header = ZSTD_BLOCK_BYTES << 3 | 2 | (remainingCount == 1 ? 1 : 0);
+            frame.writeInt(Integer.reverseBytes(header));
         }
         return new ByteWriter()
                 .writeVarint(1)
                 .writeVarint(2L * declaredBytes + 1)
-                .writeSizedBytes(frames.toByteArray())
+                .writeSizedBytes(frame.toByteArray())
                 .toByteArray();
     }
 }

@@ -27,7 +27,7 @@ class ForgeTest {
         // The decoder refuses this one, before any event exists whose signature could be checked.
         "TOO_MANY_PARENTS, external ID count is 5001",
         "COMPRESSION_BOMB, exceeds the limit",
-        "UNDERSTATED_COMPRESSION_BOMB, invalid zstd frame"
+        "UNDERSTATED_COMPRESSION_BOMB, Destination buffer is too small"
     })
     void refusesAnInvalidPackAndSuspendsItsSender(Forge.Kind kind, String evidence) {
         Function<AttackContext, Attack> attackFactory = context -> new Attack() {
