@@ -222,8 +222,9 @@ public final class JoinFetcher {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 Connection connection = requireNonNull(peer.getConnection());
                 link.fetchForJoin(userId, status -> {
-                    if (!connection.isOpen()) {
-                        anyTransferBroke |= getRoomLength() > progressLength;
+                    boolean transferBroke = status == null && getRoomLength() > progressLength;
+                    anyTransferBroke |= transferBroke;
+                    if (transferBroke || !connection.isOpen()) {
                         recordUnreached(peer);
                     }
                     forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());

@@ -38,11 +38,19 @@ final class ConvergenceRule {
         if (canConnect(simulation, server, member)) {
             return hasReachedMember(simulation, server, room, member);
         }
-        // A member behind NAT that has lost the room must find it by dialing the servers in its directory.
-        return member.findRoom(room.getId()) != null
-                || !server.isJoined(room.getId())
+        // A member behind NAT must dial the servers in its directory, in case it has lost the room or missed a join.
+        if (!server.isJoined(room.getId())
                 || !simulation.getNetwork().canDial(member, server)
-                || !knowsAddress(member, server);
+                || !knowsAddress(member, server)) {
+            return true;
+        }
+        Room memberRoom = member.findRoom(room.getId());
+        // One handshake is 80 s of a metered server's idle traffic, so such calls cannot be repeated every minute.
+        return memberRoom != null
+                && (!member.isJoined(room.getId())
+                        || memberRoom.getServers().isJoined(server.getName())
+                        || server.isMetered()
+                        || member.isMetered());
     }
 
     /** Returns whether {@code server} can dial {@code member}, and has its address or can ask another server for it. */

@@ -197,6 +197,10 @@ public final class SimulatedServer {
                         .toList();
     }
 
+    boolean isMetered() {
+        return metered;
+    }
+
     boolean isBehindNat() {
         return behindNat;
     }

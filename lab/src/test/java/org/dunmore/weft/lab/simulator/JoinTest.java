@@ -48,8 +48,8 @@ class JoinTest {
             fixture.getNetwork().heal();
         }
 
-        assertThat(contactCount).isGreaterThan(5);
         assertThat(join).isCompleted();
+        assertThat(contactCount).isGreaterThan(5);
     }
 
     @Test
