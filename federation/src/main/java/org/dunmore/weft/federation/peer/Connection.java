@@ -35,7 +35,10 @@ public final class Connection {
     private static final int MAX_WRITE_WINDOW_BYTES = 256 * 1024;
 
     private static final long WRITE_TIMEOUT_MILLIS = 60_000;
-    private static final long STALL_MILLIS = 400;
+    /** After a stall of its own, a server reads its sockets for this long before it closes a silent connection. */
+    private static final long STALL_GRACE_MILLIS = 800;
+
+    private static final long MAX_RESPONSE_MILLIS = 40_000;
 
     /** A queue of work for one room in one direction. Rooms on a connection take turns, a slice each. */
     public interface Lane extends FairQueue.Worker {}
@@ -298,9 +301,8 @@ public final class Connection {
             return;
         }
         long now = scheduler.getNow();
-        if (now - responseDeadline > STALL_MILLIS) {
-            // This process was stalled itself, and the response may be waiting in the socket.
-            responseDeadline = now + 2 * STALL_MILLIS;
+        if (now >= responseDeadline && responseDeadline - requestMillis < MAX_RESPONSE_MILLIS) {
+            responseDeadline = Math.max(responseDeadline, scheduler.getLastStallEndMillis() + STALL_GRACE_MILLIS);
         }
         if (reading && now >= responseDeadline) {
             manager.closeConnection(this, true, "no response in " + (now - requestMillis) + " ms");

@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.reconcile;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Collection;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RoomBudget;
@@ -21,6 +19,10 @@ final class GapRepair {
     private static final int FAR_PROGRESS_RATE = 3000;
     private static final int NEAR_PROGRESS_RATE = 20_000;
 
+    private static final long NEAR_STALL_MILLIS = 1500;
+    private static final long FAR_STALL_MILLIS = 3000;
+    private static final long STALL_ROUND_TRIPS = 6;
+
     // The bytes may be useless, so they hold off another source for a limited time.
     private static final long MAX_DEFERRAL_MILLIS = 50_000;
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
@@ -31,17 +33,23 @@ final class GapRepair {
     private static final int BACKLOG_STALL_FACTOR = 3;
 
     private final RoomReplica replica;
+    private final Scheduler scheduler;
+    private final TransferMeter serverTransfer;
     private final TransferMeter transfer = new TransferMeter();
     /** Only a trial of another source tells a source that trickles from a slow link. */
     private final Backoff trials = new Backoff(TRIAL_INTERVAL_MILLIS, MAX_DEFERRAL_MILLIS);
 
-    /** The far source on trial, and the rate at which the room received before the trial. */
+    /** The source on trial, and how the room received before the trial. */
     private @Nullable RoomLink trialLink;
 
     private long rateBeforeTrial;
+    private boolean fastBeforeTrial;
+    private long lastBacklogMillis = Scheduler.DISTANT_PAST;
     private long lastUselessTrialMillis = Scheduler.DISTANT_PAST;
 
-    GapRepair(RoomReplica replica) {
+    GapRepair(RoomReplica replica, Scheduler scheduler, TransferMeter serverTransfer) {
+        this.scheduler = scheduler;
+        this.serverTransfer = serverTransfer;
         this.replica = replica;
     }
 
@@ -58,6 +66,9 @@ final class GapRepair {
         long nextMillis = Scheduler.NEVER;
         RoomLink best = null;
         endUselessTrial(now);
+        if (replica.getBacklogCount(null) > 0) {
+            lastBacklogMillis = now;
+        }
         for (RoomLink link : links) {
             Connection connection = link.getConnection();
             if (connection == null) {
@@ -73,10 +84,10 @@ final class GapRepair {
                 continue;
             }
             if (link.getInbound() != null) {
-                checkOwnStream(link, connection, missingSince, now);
+                checkOwnStream(link, missingSince, now);
             } else if (!link.isGrafted()
                     && !link.isEager()
-                    && now - dueMillis >= getBacklogWaitMillis(link)
+                    && now - dueMillis >= getBacklogWaitMillis(link, now)
                     && !isDeferred(link, now - getDeferralStartMillis(link, connection, missingSince), now)
                     && (best == null || isPreferred(link, best))) {
                 best = link;
@@ -96,30 +107,31 @@ final class GapRepair {
                 link.getPeer().getName(),
                 link.getMode(),
                 rate);
-        if (isProgressing(link, now)) {
+        fastBeforeTrial = isImportingFast(link, now);
+        if (fastBeforeTrial || isProgressing(link, now)) {
             trials.recordFailure(now);
-            trialLink = link.getPeer().hasShortRoundTrip() ? null : link;
+            trialLink = link.getPeer().hasShortRoundTrip() && !fastBeforeTrial ? null : link;
             rateBeforeTrial = rate;
         }
         link.graft(now);
     }
 
-    /** If a second source does not raise the rate, the link is the limit, and the two only share it. */
+    /** If a second source does not raise the rate, the link is the limit, and the two only share it. Beside a fast source, a trial only fetches what that one may be withholding. */
     private void endUselessTrial(long now) {
         RoomLink link = trialLink;
         if (link != null && now - link.lastGraftMillis >= getStallMillis(link)) {
             trialLink = null;
-            if (link.isGrafted() && 2 * transfer.getRate(getStallMillis(link), now) <= 3 * rateBeforeTrial) {
+            if (link.isGrafted()
+                    && (fastBeforeTrial || 2 * transfer.getRate(getStallMillis(link), now) <= 3 * rateBeforeTrial)) {
                 lastUselessTrialMillis = now;
                 link.restartStream();
             }
         }
     }
 
-    private void checkOwnStream(RoomLink link, Connection connection, long missingSince, long now) {
+    private void checkOwnStream(RoomLink link, long missingSince, long now) {
         link.extendGraft(now);
-        if (now - Math.max(missingSince, link.getIdleSinceMillis())
-                > 2 * getStallMillis(link) + connection.getCongestionMillis()) {
+        if (now - Math.max(missingSince, link.getIdleSinceMillis()) > 2 * getCongestedStallMillis(link)) {
             link.resynchronize("announced events that it did not deliver");
             if (link.isSuspended()) {
                 link.announcedTips.clear();
@@ -131,13 +143,13 @@ final class GapRepair {
      * Returns how long to wait for the next pack of a gap that is on its way through the tree. Near lazy links do not
      * wait, so that a false report delays little.
      */
-    private long getBacklogWaitMillis(RoomLink link) {
-        boolean costly = link.getMode() == LinkMode.NONE || !link.getPeer().hasShortRoundTrip();
-        return costly && replica.getBacklogCount(null) > 0
-                ? BACKLOG_STALL_FACTOR
-                        * (getStallMillis(link)
-                                + requireNonNull(link.getConnection()).getCongestionMillis())
-                : 0;
+    private long getBacklogWaitMillis(RoomLink link, long now) {
+        return isCostly(link) && isBacklogRecent(link, now) ? BACKLOG_STALL_FACTOR * getCongestedStallMillis(link) : 0;
+    }
+
+    /** A report lapses while its source retransmits, so it counts for a stall time more. */
+    private boolean isBacklogRecent(RoomLink link, long now) {
+        return now - lastBacklogMillis < getCongestedStallMillis(link);
     }
 
     /**
@@ -146,7 +158,7 @@ final class GapRepair {
      */
     private long getDeferralStartMillis(RoomLink link, Connection connection, long missingSince) {
         if (link.getPeer().hasShortRoundTrip()) {
-            return missingSince;
+            return Math.max(missingSince, lastUselessTrialMillis);
         }
         // Only new events take a transfer beyond one progress credit.
         int lazyFactor = transfer.getTransferBytes() > RoomBudget.PROGRESS_CREDIT_BYTES ? LAZY_SPREAD_FACTOR : 0;
@@ -161,15 +173,24 @@ final class GapRepair {
         if (missingMillis >= MAX_DEFERRAL_MILLIS) {
             return false;
         }
-        if (replica.hasQueuedPacks() || transfer.isFast(now)) {
+        // A stall of this process looks like a stall of its source.
+        boolean stalled = now - scheduler.getLastStallEndMillis() < getStallMillis(link);
+        if (isImportingFast(link, now) || (stalled && (isCostly(link) || isBacklogRecent(link, now)))) {
             return true;
         }
-        return isProgressing(link, now) && (!link.getPeer().hasShortRoundTrip() || now < trials.getEndMillis());
+        return isProgressing(link, now) && (isCostly(link) || now < trials.getEndMillis());
+    }
+
+    /** Rooms that catch up together share this server's CPU and that of its neighbors, so their rates count together. */
+    private boolean isImportingFast(RoomLink link, long now) {
+        return replica.hasQueuedPacks()
+                || transfer.isFast(now)
+                || (serverTransfer.isFast(now) && (isCostly(link) || isBacklogRecent(link, now)));
     }
 
     private boolean isProgressing(RoomLink link, long now) {
         return (!link.getPeer().hasShortRoundTrip() && transfer.isInUsualPause(now))
-                || now - transfer.getLastChunkMillis() < getBacklogWaitMillis(link)
+                || now - transfer.getLastChunkMillis() < getBacklogWaitMillis(link, now)
                 || transfer.getRate(getStallMillis(link), now)
                         >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
     }
@@ -201,7 +222,18 @@ final class GapRepair {
                 : link.getPeer().getDistanceClass() < other.getPeer().getDistanceClass();
     }
 
+    /** Returns whether a needless fetch would take a scarce link, or be one of many: last-resort links are numerous. */
+    private static boolean isCostly(RoomLink link) {
+        return link.getMode() == LinkMode.NONE || !link.getPeer().hasShortRoundTrip();
+    }
+
+    private static long getCongestedStallMillis(RoomLink link) {
+        Connection connection = link.getConnection();
+        return getStallMillis(link) + (connection == null ? 0 : connection.getCongestionMillis());
+    }
+
     private static long getStallMillis(RoomLink link) {
-        return (link.getPeer().isFar() ? 3000 : 1500) + 6L * link.getPeer().getRoundTripMillis();
+        return (link.getPeer().isFar() ? FAR_STALL_MILLIS : NEAR_STALL_MILLIS)
+                + STALL_ROUND_TRIPS * link.getPeer().getRoundTripMillis();
     }
 }

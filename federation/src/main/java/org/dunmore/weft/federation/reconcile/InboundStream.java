@@ -78,6 +78,7 @@ final class InboundStream implements Connection.Lane {
         if (link.getBudget().hasProgressCredit()) {
             link.getBudget().spendProgressCredit(chunk.bytes().length);
             replica.recordChunk(chunk);
+            table.getTransfer().recordChunk(chunk, lastChunkMillis);
         }
         if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;

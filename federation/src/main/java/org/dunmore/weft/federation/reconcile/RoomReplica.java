@@ -47,7 +47,7 @@ public final class RoomReplica {
     private final Scheduler scheduler;
     private final Room room;
     private final ReadRights rights;
-    private final GapRepair repair = new GapRepair(this);
+    private final GapRepair repair;
     private final Dissemination dissemination;
     private final Alarm alarm;
     private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
@@ -86,6 +86,7 @@ public final class RoomReplica {
         this.room = room;
         scheduler = context.scheduler();
         rights = new ReadRights(room);
+        repair = new GapRepair(this, scheduler, replicator.getStreams().getTransfer());
         packs = new PackStore(context, room, replicator.getPackCache(), this::getSendableLength);
         observedLength = durableLength;
         alarm = new Alarm(scheduler, this::update);

@@ -24,6 +24,7 @@ final class StreamTable {
     private final Int2ObjectMap<InboundStream> streams = new Int2ObjectOpenHashMap<>();
     private final LongSet reassemblingConnections = new LongOpenHashSet();
     private final Long2LongOpenHashMap lastBulkMillis = new Long2LongOpenHashMap();
+    private final TransferMeter transfer = new TransferMeter();
     private int lastStreamId;
     private long bufferedBytes;
 
@@ -78,6 +79,11 @@ final class StreamTable {
         return Math.max(
                 connection.getLastPartialFrameMillis(),
                 lastBulkMillis.getOrDefault(connection.getId(), Scheduler.DISTANT_PAST));
+    }
+
+    /** Returns the meter of all rooms together. */
+    TransferMeter getTransfer() {
+        return transfer;
     }
 
     void startReassembly(InboundStream stream) {

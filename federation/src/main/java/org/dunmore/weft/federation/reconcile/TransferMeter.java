@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 
-/** Measures the bytes of large gaps that one room receives, from all peers together. */
+/** Measures the bytes of large gaps that a room or a whole server receives, from all peers together. */
 final class TransferMeter {
     /** A longer silence ends a transfer. */
     static final long MAX_PAUSE_MILLIS = 15_000;

@@ -16,6 +16,9 @@ public final class Scheduler {
     /** A time before any other, from which a time can be subtracted without overflow. */
     public static final long DISTANT_PAST = Long.MIN_VALUE / 2;
 
+    /** A timer that runs this late shows that the process was paused or short of CPU. */
+    private static final long STALL_MILLIS = 400;
+
     private record Timer(long dueMillis, long order, Runnable action) {}
 
     private final TimeSource time;
@@ -25,6 +28,7 @@ public final class Scheduler {
     private final ArrayDeque<Runnable> syncActions = new ArrayDeque<>();
     private List<Effect> effects = new ArrayList<>();
     private long timerCount;
+    private long lastStallEndMillis = DISTANT_PAST;
     private long requestedSyncCount;
     private long completedSyncCount;
 
@@ -47,15 +51,23 @@ public final class Scheduler {
     }
 
     public void schedule(long dueMillis, Runnable action) {
-        timers.add(new Timer(dueMillis, timerCount++, action));
+        timers.add(new Timer(Math.max(dueMillis, getNow()), timerCount++, action));
     }
 
     /** Runs the timers that are due, and those that they schedule for now. */
     public void runDueTimers() {
         long now = getNow();
+        if (now - getNextDueMillis() > STALL_MILLIS) {
+            lastStallEndMillis = now;
+        }
         while (!timers.isEmpty() && timers.element().dueMillis <= now) {
             timers.remove().action.run();
         }
+    }
+
+    /** Returns when this process last resumed after a stall. What it missed meanwhile may still wait in its sockets. */
+    public long getLastStallEndMillis() {
+        return lastStallEndMillis;
     }
 
     public long getNextDueMillis() {

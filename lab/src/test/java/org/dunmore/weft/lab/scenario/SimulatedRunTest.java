@@ -2,6 +2,8 @@ package org.dunmore.weft.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,10 +27,34 @@ class SimulatedRunTest {
         assertThat(report.at("/awaits/0/interrupted").asString()).matches("s[0-7] after [0-9]+ ms");
     }
 
+    /** A chunk takes longer than the least response timeout, and the rooms' upkeep alone could fill the link. */
+    @Test
+    void healsOverNarrowbandLinkWithinTheSlowLinkBound() throws IOException {
+        JsonNode await = runFile("narrowband-12.json");
+
+        double copyBytes = await.get("bytes").asDouble() / await.get("copies").asDouble() / 2;
+        assertThat(await.get("seconds").asDouble()).isLessThan(1.5 * copyBytes * 8 / 32_000 + 10);
+    }
+
+    /** Half of the servers are paused at any time, for less than the response timeout, as on an overloaded host. */
+    @Test
+    void busyRelaysDoNotMultiplyTheBytes() throws IOException {
+        assertThat(runFile("busy-relays.json").get("over_permitted").asDouble()).isLessThanOrEqualTo(1);
+    }
+
     @Test
     void reportsATimeout() {
         assertThat(runScenario(1, SimulatedRun.Interruption.NONE).get("failure").asString())
                 .startsWith("timeout after 1000 ms");
+    }
+
+    private static JsonNode runFile(String fileName) throws IOException {
+        Scenario scenario = ScenarioParser.readScenario(Path.of("..", "scenarios", "dissemination", fileName));
+        ObjectNode report = new SimulatedRun(
+                        scenario, new SimulatedRun.Options(1, SimulatedRun.Interruption.NONE, false))
+                .runScenario();
+        assertThat(report.get("failure")).isNull();
+        return report.at("/awaits/0");
     }
 
     private static ObjectNode runScenario(int timeoutSeconds, SimulatedRun.Interruption interruption) {

@@ -86,6 +86,31 @@ class CatchUpTest {
         fixture.awaitConvergence(0, 1, 2, 3);
     }
 
+    @Test
+    void everyServerOfASiteKnowsHowManyEventsAreOnTheirWay() {
+        Simulation simulation = new Simulation(1, 7);
+        List<SimulatedServer> site = simulation.getServers().subList(1, 7);
+        simulation.getNetwork().addLink(simulation.selectServers(0), site, 256_000, 400, 0);
+        Fixture fixture = Fixture.create(simulation, 7);
+        fixture.split(0);
+        fixture.sendMessages(0, 9000);
+        simulation.runFor(30_000);
+
+        fixture.getNetwork().heal();
+        simulation.runFor(8000);
+
+        for (SimulatedServer server : site) {
+            assertThat(server.getNode().getRoomStatus(fixture.roomId()).pendingEventCount())
+                    .isBetween(4000, 9000);
+        }
+        simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
+        simulation.runFor(10_000);
+        for (SimulatedServer server : site) {
+            assertThat(server.getNode().getRoomStatus(fixture.roomId()).pendingEventCount())
+                    .isZero();
+        }
+    }
+
     /** Row 7: a room with a large gap does not delay another on the same connection. */
     @Test
     void largeGapDoesNotDelayOtherRoom() {

@@ -54,6 +54,22 @@ class ContactTest {
     }
 
     @Test
+    void silentSidesOfLargeRoomConvergeThroughOnePair() {
+        int sideCount = 30;
+        int westIndex = 17;
+        Fixture fixture = Fixture.create(2 * sideCount);
+        Simulation simulation = fixture.simulation();
+        fixture.split(IntStream.range(0, sideCount).toArray());
+        fixture.sendMessage(0);
+        fixture.sendMessage(sideCount);
+        simulation.runFor(30_000);
+
+        fixture.getNetwork().heal(simulation.selectServers(westIndex), simulation.selectServers(sideCount + westIndex));
+
+        simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
+    }
+
+    @Test
     void serversBehindNatConvergeThroughMemberWithAddress() {
         Simulation simulation = new Simulation(1, 3);
         simulation.selectServers(1, 2).forEach(server -> server.setBehindNat(true));

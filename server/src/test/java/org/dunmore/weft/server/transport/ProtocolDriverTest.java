@@ -53,6 +53,17 @@ class ProtocolDriverTest {
                 .isEqualTo(16_392L + Protocol.MAX_FRAME_BYTES);
     }
 
+    /** The sender's socket takes less than this frame at once, so some read ends inside it. */
+    @Test
+    void reportsPartOfAFrame() throws Exception {
+        connectPeers();
+
+        alpha.emitEffects(new Effect.Send(1, new byte[Protocol.MAX_FRAME_BYTES]));
+
+        assertThat(beta.frames.poll(30, TimeUnit.SECONDS)).hasSize(Protocol.MAX_FRAME_BYTES);
+        assertThat(beta.partialFrameSeen).isTrue();
+    }
+
     @Test
     void closesTheConnectionOnAnOversizedFrame() throws Exception {
         connectPeers();
