@@ -2,11 +2,14 @@ package org.dunmore.weft.federation.gateway;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -31,11 +34,15 @@ public final class InviteInbox {
 
     private final NodeContext context;
     private final Map<String, Integer> bytesByPeer = new HashMap<>();
+    /** Lets the frequent request for a user without invites skip the store. It may have users who no longer have any. */
+    private final Set<String> invitedUserIds = new HashSet<>();
+
     private final List<Consumer<String>> listeners = new ArrayList<>();
 
     public InviteInbox(NodeContext context) {
         this.context = context;
-        context.store().scanPrefix(Table.INBOUND_INVITES.createKey(), (_, value) -> {
+        context.store().scanPrefix(Table.INBOUND_INVITES.createKey(), (key, value) -> {
+            invitedUserIds.add(new ByteReader(key, 1, key.length).readTrustedString());
             bytesByPeer.merge(getInvitingServer(decodeInvite(value)), value.length, Integer::sum);
             return true;
         });
@@ -46,11 +53,17 @@ public final class InviteInbox {
     }
 
     public List<RoomGateway.RemoteInvite> getInvites(String userId) {
+        if (!invitedUserIds.contains(userId)) {
+            return List.of();
+        }
         List<Invite> invites = new ArrayList<>();
         context.store()
                 .scanPrefix(
                         Table.INBOUND_INVITES.startKey().writeString(userId).toByteArray(),
                         (_, value) -> invites.add(decodeInvite(value)));
+        if (invites.isEmpty()) {
+            invitedUserIds.remove(userId);
+        }
         return invites.stream()
                 .filter(invite -> !isKnownFromRoom(invite))
                 .map(invite -> new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState()))
@@ -96,6 +109,7 @@ public final class InviteInbox {
             byte[] value = MessageCodec.encode(invite);
             bytesByPeer.merge(peerName, value.length, Integer::sum);
             context.store().put(createKey(userId, invite.roomId()), value);
+            invitedUserIds.add(userId);
             listeners.forEach(listener -> listener.accept(userId));
         }
         Receipt receipt = new Receipt(invite.roomId(), invite.eventId(), settled, List.of());

@@ -144,7 +144,6 @@ final class StatusPage {
                 {}</html>
                 """, REFRESH_SECONDS, title, title, body);
         return Response.of("text/html; charset=utf-8", page.toBytes())
-                .withHeader("content-security-policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'")
-                .withHeader("cache-control", "no-store");
+                .withHeader("content-security-policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'");
     }
 }

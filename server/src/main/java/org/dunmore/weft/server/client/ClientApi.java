@@ -65,9 +65,9 @@ public final class ClientApi {
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
         AccountData accountData =
-                new AccountData(context.store(), stream, userId -> getTimeline().wakeUser(userId));
+                new AccountData(context.store(), stream, userId -> getTimeline().handleAccountData(userId));
         Receipts receipts = new Receipts(
-                context, rooms, accountData, stream, room -> getTimeline().wakeRoom(room));
+                context, rooms, accountData, stream, room -> getTimeline().handleReceipt(room));
         filters.addRoutes(routes);
         accountData.addRoutes(routes);
         receipts.addRoutes(routes);

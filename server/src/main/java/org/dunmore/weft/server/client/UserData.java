@@ -29,7 +29,12 @@ record UserData(
     @Override
     public Viewer authenticate(Request request) {
         Session session = routes.authenticate(request);
-        return new Viewer(session.userId(), session.deviceId());
+        return new Viewer(session.userId(), session.deviceId(), session.tokenHash());
+    }
+
+    @Override
+    public void requireValidToken(Viewer viewer) {
+        routes.requireValidToken(viewer.tokenHash());
     }
 
     @Override

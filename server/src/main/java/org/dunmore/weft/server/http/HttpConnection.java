@@ -1,22 +1,16 @@
 package org.dunmore.weft.server.http;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -24,8 +18,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,8 +41,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final HttpServer server;
     private final SocketChannel channel;
-    /** The first element is the request in progress. */
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
+    private final Consumer<Response> responder = this::sendResponse;
+
+    /** The complete requests behind the one in progress. */
+    private final ArrayDeque<Exchange> pipelinedExchanges = new ArrayDeque<>(1);
+
+    // Only these fields remain of the request in progress, because what a long poll retains is promoted.
+    private boolean inProgress;
+    private int requestBytes;
+    private ResponseEncoder.Format format = new ResponseEncoder.Format(ContentCoding.IDENTITY, true, true, false);
+    private @Nullable Runnable disconnectListener;
 
     private @Nullable Exchange incoming;
     private long lastProgressNanos = System.nanoTime();
@@ -138,10 +141,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         reserveBytes(-bufferedBytes);
-        Request request = exchanges.isEmpty() ? null : exchanges.getFirst().request;
-        exchanges.clear();
-        if (request != null) {
-            request.notifyDisconnected();
+        pipelinedExchanges.clear();
+        if (awaitingHandler && disconnectListener != null) {
+            disconnectListener.run();
         }
     }
 
@@ -169,13 +171,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void startRequest(HttpRequest head, int headBytes) {
         Exchange exchange = new Exchange(head, headBytes);
         incoming = exchange;
-        if (exchanges.size() >= MAX_PIPELINED_REQUESTS || !reserveBytes(headBytes)) {
+        if (pipelinedExchanges.size() + 1 >= MAX_PIPELINED_REQUESTS || !reserveBytes(headBytes)) {
             close();
-        } else if (exchanges.isEmpty()) {
+        } else if (!inProgress) {
             lastProgressNanos = System.nanoTime();
             if (HttpUtil.is100ContinueExpected(head)) {
-                var _ = channel.writeAndFlush(
-                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+                var _ = channel.writeAndFlush(ResponseEncoder.encodeContinue(channel.alloc()));
             }
         }
     }
@@ -198,40 +199,53 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void finishRequest(Exchange exchange) {
         incoming = null;
-        exchanges.add(exchange);
-        if (exchanges.size() == 1) {
+        if (inProgress) {
+            pipelinedExchanges.add(exchange);
+        } else {
             handleRequest(exchange);
         }
     }
 
     private void handleRequest(Exchange exchange) {
         Request request = new Request(
-                requireNonNull(exchange.head),
+                exchange.head,
                 exchange.body.toByteArray(),
                 channel.remoteAddress().getAddress());
-        exchange.head = null;
-        exchange.request = request;
+        ResponseEncoder.Format newFormat = new ResponseEncoder.Format(
+                request.getResponseCoding(),
+                exchange.keepAlive,
+                !exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_0),
+                request.getMethod().equals("HEAD"));
+        if (!newFormat.equals(format)) {
+            format = newFormat;
+        }
+        inProgress = true;
         awaitingHandler = true;
+        requestBytes = exchange.headBytes + exchange.body.size();
         if (exchange.refusal != null) {
-            sendResponse(exchange, request, exchange.refusal.toResponse());
+            sendResponse(exchange.refusal.toResponse());
         } else if (request.getMethod().equals("OPTIONS")) {
-            sendResponse(exchange, request, ResponseEncoder.PREFLIGHT);
+            sendResponse(ResponseEncoder.PREFLIGHT);
         } else {
-            closeOnFailure(
-                    server.router.route(request).thenAccept(response -> sendResponse(exchange, request, response)));
+            server.router.route(request, responder);
+            // An immediate response may already have started the next request, which then has set its own listener.
+            if (awaitingHandler && disconnectListener == null) {
+                disconnectListener = request.getDisconnectListener();
+            }
         }
     }
 
-    private void sendResponse(Exchange exchange, Request request, Response handlerResponse) {
-        if (!channel.isActive()) {
-            return;
+    private void sendResponse(Response handlerResponse) {
+        if (channel.isActive()) {
+            closeOnFailure(() -> {
+                Response response = limitResponse(ResponseEncoder.compressIfAccepted(handlerResponse, format.coding()));
+                Response.ChunkSource chunks = response.chunks();
+                writeWhenDurable(
+                        () -> server.encoder.encodeResponse(response, format, channel.alloc()),
+                        response.body().length,
+                        chunks == null || format.omitsBody() ? this::finishResponse : () -> sendChunk(chunks));
+            });
         }
-        Response response = limitResponse(ResponseEncoder.compressIfAccepted(handlerResponse, request));
-        Response.ChunkSource chunks = response.chunks();
-        writeWhenDurable(
-                ResponseEncoder.encodeResponse(response, exchange.keepAlive, exchange.acceptsChunks),
-                response.body().length,
-                chunks == null ? () -> finishResponse(exchange) : () -> sendChunk(exchange, chunks));
     }
 
     private Response limitResponse(Response response) {
@@ -243,63 +257,67 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 : response;
     }
 
-    private void sendChunk(Exchange exchange, Response.ChunkSource chunks) {
+    private void sendChunk(Response.ChunkSource chunks) {
+        Runnable task = () -> {
+            byte[] chunk = chunks.readChunk();
+            writeWhenDurable(
+                    () -> server.encoder.encodeChunk(chunk, format, channel.alloc()),
+                    chunk == null ? 0 : chunk.length,
+                    chunk == null ? this::finishResponse : () -> sendChunk(chunks));
+        };
         // One task a chunk: a fast reader must not keep the event loop from other work.
-        closeOnFailure(CompletableFuture.runAsync(
-                () -> {
-                    byte[] chunk = chunks.readChunk();
-                    if (chunk == null) {
-                        writeWhenDurable(LastHttpContent.EMPTY_LAST_CONTENT, 0, () -> finishResponse(exchange));
-                    } else {
-                        writeWhenDurable(
-                                new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)),
-                                chunk.length,
-                                () -> sendChunk(exchange, chunks));
-                    }
-                },
-                task -> {
-                    var _ = channel.eventLoop().schedule(task, 1, TimeUnit.NANOSECONDS);
-                }));
+        var _ = channel.eventLoop().schedule(() -> closeOnFailure(task), 1, TimeUnit.NANOSECONDS);
     }
 
-    private void writeWhenDurable(HttpObject message, int byteCount, Runnable continuation) {
+    private void writeWhenDurable(Supplier<ByteBuf> encoder, int byteCount, Runnable continuation) {
         server.bufferedResponseBytes += byteCount;
         var _ = server.commitGate.awaitDurable().whenComplete((_, failure) -> {
-            if (failure != null) {
-                // The write below then fails, and the client retries a request that it never saw confirmed.
+            server.bufferedResponseBytes -= byteCount;
+            if (failure == null) {
+                closeOnFailure(() -> writeMessage(encoder.get(), byteCount, continuation));
+            } else {
+                // The client retries a request that it never saw confirmed.
                 close();
             }
-            awaitingHandler = false;
-            lastProgressNanos = System.nanoTime();
-            unsentResponseBytes = byteCount;
-            channel.writeAndFlush(message).addListener(outcome -> {
-                unsentResponseBytes = 0;
-                server.bufferedResponseBytes -= byteCount;
-                if (outcome.isSuccess() && channel.isActive()) {
-                    continuation.run();
-                } else {
-                    close();
-                }
-            });
         });
     }
 
-    private void finishResponse(Exchange exchange) {
-        exchanges.remove(exchange);
-        reserveBytes(-exchange.headBytes - exchange.body.size());
+    private void writeMessage(ByteBuf message, int byteCount, Runnable continuation) {
+        awaitingHandler = false;
+        disconnectListener = null;
         lastProgressNanos = System.nanoTime();
-        if (!exchange.keepAlive) {
+        unsentResponseBytes = byteCount;
+        server.bufferedResponseBytes += byteCount;
+        channel.writeAndFlush(message).addListener(outcome -> {
+            unsentResponseBytes = 0;
+            server.bufferedResponseBytes -= byteCount;
+            if (outcome.isSuccess() && channel.isActive()) {
+                continuation.run();
+            } else {
+                close();
+            }
+        });
+    }
+
+    private void finishResponse() {
+        // A closing connection stays in progress, so that it starts no further request.
+        inProgress = !format.keepAlive();
+        reserveBytes(-requestBytes);
+        lastProgressNanos = System.nanoTime();
+        if (!format.keepAlive()) {
             var _ = channel.close();
-        } else if (!exchanges.isEmpty()) {
-            handleRequest(exchanges.getFirst());
+        } else if (!pipelinedExchanges.isEmpty()) {
+            handleRequest(pipelinedExchanges.remove());
         }
     }
 
-    private void closeOnFailure(CompletableFuture<Void> work) {
-        var _ = work.exceptionally(failure -> {
-            channel.pipeline().fireExceptionCaught(failure);
-            return null;
-        });
+    private void closeOnFailure(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // The error is that of the limit on direct memory; an exhausted heap ends the process.
+            channel.pipeline().fireExceptionCaught(e);
+        }
     }
 
     /** Returns false if the bytes do not fit. A negative {@code byteCount} releases bytes. */
@@ -322,27 +340,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return message instanceof HttpContent content ? content.content().readableBytes() : 0;
     }
 
-    /** A request, from its first byte until its response is written. */
+    /** A request, from its first byte until its handler starts. */
     private static final class Exchange {
         final int headBytes;
-        final boolean acceptsChunks;
+        final HttpRequest head;
         final ByteWriter body = new ByteWriter(0);
         boolean keepAlive;
-
-        /** Replaced by {@code request} when its handler starts. */
-        @Nullable
-        HttpRequest head;
 
         @Nullable
         MatrixException refusal;
 
-        @Nullable
-        Request request;
-
         Exchange(HttpRequest head, int headBytes) {
             this.headBytes = headBytes;
             this.head = head;
-            acceptsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+
             keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
                     && head.protocolVersion().isKeepAliveDefault()
                     && HttpUtil.isKeepAlive(head);

@@ -3,7 +3,7 @@ package org.dunmore.weft.server.http;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,6 +33,7 @@ public final class HttpServer {
     final Router router;
     final CommitGate commitGate;
     final HttpLimits limits;
+    final ResponseEncoder encoder = new ResponseEncoder();
     long bufferedRequestBytes;
     long bufferedResponseBytes;
 
@@ -87,7 +88,7 @@ public final class HttpServer {
         if (tls != null) {
             channel.pipeline().addLast(connection.createTlsHandler(tls));
         }
-        channel.pipeline().addLast(connection.createInputCounter(), new HttpServerCodec(decoderConfig), connection);
+        channel.pipeline().addLast(connection.createInputCounter(), new HttpRequestDecoder(decoderConfig), connection);
     }
 
     /**

@@ -23,11 +23,10 @@ public final class Request {
 
     private final String method;
     private final String uri;
-    private final @Nullable String authorization;
     private final ContentCoding coding;
     private final byte[] body;
     private final InetAddress remoteAddress;
-    private @Nullable HttpHeaders headers;
+    private final HttpHeaders headers;
     private @Nullable QueryStringDecoder decodedUri;
     private Map<String, String> pathParameters = Map.of();
     private Runnable disconnectListener = () -> {};
@@ -36,7 +35,7 @@ public final class Request {
         method = head.method().name();
         uri = head.uri();
         headers = head.headers();
-        authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+
         coding = ContentCoding.selectCoding(head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""));
         this.body = body;
         this.remoteAddress = remoteAddress;
@@ -70,19 +69,12 @@ public final class Request {
     }
 
     public List<String> getQueryParameters(String name) {
-        try {
-            List<String> values = decodeUri().parameters().get(name);
-            return values == null
-                    ? List.of()
-                    : values.stream().map(Request::decodeUtf8).toList();
-        } catch (IllegalArgumentException e) {
-            throw MatrixException.invalidParameter("the query has an invalid percent-encoding");
-        }
+        return getRawQueryParameters(name).stream().map(Request::decodeUtf8).toList();
     }
 
     public @Nullable String findQueryParameter(String name) {
-        List<String> values = getQueryParameters(name);
-        return values.isEmpty() ? null : values.getFirst();
+        List<String> values = getRawQueryParameters(name);
+        return values.isEmpty() ? null : decodeUtf8(values.getFirst());
     }
 
     public String getQueryParameter(String name) {
@@ -102,13 +94,13 @@ public final class Request {
         return value == null ? defaultValue : (int) Math.min(Long.parseLong(value), maxValue);
     }
 
-    /** Call it before the handler returns. */
     public @Nullable String findHeader(String name) {
-        return requireNonNull(headers, "the handler has returned").get(name);
+        return headers.get(name);
     }
 
     /** Returns the token of the {@code Authorization} header or of the query parameter {@code access_token}. */
     public String getAccessToken() {
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         String token =
                 authorization != null && authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                         ? authorization.substring(BEARER_PREFIX.length())
@@ -132,19 +124,13 @@ public final class Request {
         return remoteAddress;
     }
 
-    /** Sets the callback that runs if the connection closes before the response is complete. */
+    /** Sets the callback that runs if the connection closes before the response. Call it before the handler returns. */
     public void setDisconnectListener(Runnable listener) {
         disconnectListener = listener;
     }
 
-    /** Drops what a waiting request does not need. Thousands of long polls would otherwise keep it in the heap. */
-    void releaseHead() {
-        headers = null;
-        decodedUri = null;
-    }
-
-    void notifyDisconnected() {
-        disconnectListener.run();
+    Runnable getDisconnectListener() {
+        return disconnectListener;
     }
 
     void setPathParameters(Map<String, String> parameters) {
@@ -161,6 +147,14 @@ public final class Request {
             throw MatrixException.invalidParameter("the path or the query is not valid UTF-8");
         }
         return text;
+    }
+
+    private List<String> getRawQueryParameters(String name) {
+        try {
+            return decodeUri().parameters().getOrDefault(name, List.of());
+        } catch (IllegalArgumentException e) {
+            throw MatrixException.invalidParameter("the query has an invalid percent-encoding");
+        }
     }
 
     private QueryStringDecoder decodeUri() {

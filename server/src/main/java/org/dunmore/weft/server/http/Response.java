@@ -50,7 +50,11 @@ public record Response(
         return new Response(status, contentType, headers, body, newCoding, chunks);
     }
 
+    /** {@code name} must be a lower-case constant. */
     public Response withHeader(String name, String value) {
+        if (!value.chars().allMatch(unit -> unit >= ' ' && unit <= '~')) {
+            throw new IllegalArgumentException("the value of header " + name + " is not printable ASCII");
+        }
         Map<String, String> newHeaders = new LinkedHashMap<>(headers);
         newHeaders.put(name, value);
         return new Response(status, contentType, newHeaders, body, coding, chunks);

@@ -1,30 +1,34 @@
 package org.dunmore.weft.server.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
-import org.dunmore.weft.core.codec.ByteWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Turns a {@link Response} into Netty's message: content coding, framing and CORS headers. */
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a {@link Response} into bytes: content coding, framing and CORS headers. A response is one buffer and so one
+ * system call. Netty's encoder took twice as long as building a sync response.
+ */
 final class ResponseEncoder {
     /** A smaller body fits in one IP packet as it is. */
     private static final int MIN_COMPRESSED_BYTES = 1200;
+
+    private static final String LINE_END = "\r\n";
 
     static final Response PREFLIGHT = Response.EMPTY_OBJECT
             .withHeader("access-control-allow-methods", "GET, HEAD, POST, PUT, DELETE, OPTIONS")
             .withHeader("access-control-allow-headers", "Authorization, Content-Type, X-Requested-With")
             .withHeader("access-control-max-age", "86400");
 
-    private ResponseEncoder() {}
+    private final ByteWriter head = new ByteWriter();
 
-    static Response compressIfAccepted(Response response, Request request) {
-        ContentCoding coding = request.getResponseCoding();
+    /** What a request determines about the form of its response. */
+    record Format(ContentCoding coding, boolean keepAlive, boolean acceptsChunks, boolean omitsBody) {}
+
+    static Response compressIfAccepted(Response response, ContentCoding coding) {
         if (response.coding() == coding || response.body().length < MIN_COMPRESSED_BYTES) {
             return response;
         }
@@ -36,28 +40,60 @@ final class ResponseEncoder {
                 response.status(), response.contentType(), response.headers(), writer.takeOutput(), coding, null);
     }
 
+    static ByteBuf encodeContinue(ByteBufAllocator allocator) {
+        return allocator.directBuffer().writeBytes("HTTP/1.1 100 Continue\r\n\r\n".getBytes(UTF_8));
+    }
+
     /** Returns the whole message, or only its head if the body is streamed. Without chunks, a close ends that body. */
-    static HttpResponse encodeResponse(Response response, boolean keepAlive, boolean acceptsChunks) {
+    ByteBuf encodeResponse(Response response, Format format, ByteBufAllocator allocator) {
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
-        HttpResponse message = response.chunks() != null
-                ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, status)
-                : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()));
-        HttpHeaders headers = message.headers()
-                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        head.clear();
+        head.writeAscii("HTTP/1.1 ")
+                .writeAscii(status.codeAsText().toString())
+                .writeByte(' ')
+                .writeAscii(status.reasonPhrase())
+                .writeAscii("\r\naccess-control-allow-origin: *\r\ncache-control: no-store\r\n");
+        writeHeader("content-type", response.contentType());
+
         if (response.chunks() == null) {
-            headers.addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
-        } else if (acceptsChunks) {
-            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+            writeHeader("content-length", Integer.toString(response.body().length));
+        } else if (format.acceptsChunks) {
+            writeHeader("transfer-encoding", "chunked");
         }
         if (response.coding() != ContentCoding.IDENTITY) {
-            headers.add(HttpHeaderNames.CONTENT_ENCODING, response.coding().getToken());
+            writeHeader("content-encoding", response.coding().getToken());
         }
-        if (!keepAlive) {
-            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        if (!format.keepAlive) {
+            writeHeader("connection", "close");
         }
-        response.headers().forEach(headers::set);
-        return message;
+        response.headers().forEach(this::writeHeader);
+        head.writeAscii(LINE_END);
+        return copyMessage(response.body(), format.omitsBody ? 0 : response.body().length, allocator);
+    }
+
+    /** Returns a piece of a streamed body, or the body's end if {@code chunk} is null. */
+    ByteBuf encodeChunk(byte @Nullable [] chunk, Format format, ByteBufAllocator allocator) {
+        byte[] content = chunk == null ? new byte[0] : chunk;
+        // A chunk of size 0 ends the body.
+        boolean isFramed = format.acceptsChunks && (chunk == null || chunk.length > 0);
+        head.clear();
+        head.writeAscii(isFramed ? Integer.toHexString(content.length) + LINE_END : "");
+        return copyMessage(content, content.length, allocator).writeBytes((isFramed ? LINE_END : "").getBytes(UTF_8));
+    }
+
+    private void writeHeader(String name, String value) {
+        head.writeAscii(name)
+                .writeByte(':')
+                .writeByte(' ')
+                .writeAscii(value)
+                .writeByte('\r')
+                .writeByte('\n');
+    }
+
+    private ByteBuf copyMessage(byte[] body, int bodyLength, ByteBufAllocator allocator) {
+        return allocator
+                .directBuffer(head.size() + bodyLength + LINE_END.length())
+                .writeBytes(head.getBuffer(), 0, head.size())
+                .writeBytes(body, 0, bodyLength);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +39,8 @@ public final class Router {
                 parameterIndexes.put(segments[i].substring(1, segments[i].length() - 1), i);
             }
         }
-        if (openNode(segments).routes.put(method, new Route(handler, parameterIndexes)) != null) {
+        if (openNode(segments).routes.put(method, new Route(method + " " + pattern, handler, parameterIndexes))
+                != null) {
             throw new IllegalArgumentException("duplicate route " + method + " " + pattern);
         }
         return this;
@@ -55,18 +57,26 @@ public final class Router {
         exceptionMapper = mapper;
     }
 
-    /** Runs the matching handler. The result never fails. */
-    public CompletableFuture<Response> route(Request request) {
+    /** Runs the matching handler, and passes exactly one response to {@code responder}. It does not retain the request. */
+    public void route(Request request, Consumer<Response> responder) {
+        Route route;
         try {
-            return findHandler(request).handle(request).exceptionally(exception -> toResponse(request, exception));
-        } catch (RuntimeException e) {
-            return CompletableFuture.completedFuture(toResponse(request, e));
-        } finally {
-            request.releaseHead();
+            route = findRoute(request);
+        } catch (MatrixException e) {
+            responder.accept(e.toResponse());
+            return;
         }
+        CompletableFuture<Response> future;
+        try {
+            future = route.handler.handle(request);
+        } catch (RuntimeException e) {
+            future = CompletableFuture.failedFuture(e);
+        }
+        var _ = future.whenComplete(
+                (response, exception) -> responder.accept(exception == null ? response : toResponse(route, exception)));
     }
 
-    private AsyncHandler findHandler(Request request) {
+    private Route findRoute(Request request) {
         String[] segments = request.getRawPath().split("/", -1);
         PathNode node = findNode(root, segments, 0);
         if (node == null) {
@@ -79,7 +89,7 @@ public final class Router {
         Map<String, String> parameters = new HashMap<>();
         route.parameterIndexes.forEach((name, index) -> parameters.put(name, decodeSegment(segments[index])));
         request.setPathParameters(parameters.isEmpty() ? Map.of() : parameters);
-        return route.handler;
+        return route;
     }
 
     private static @Nullable PathNode findNode(@Nullable PathNode node, String[] segments, int index) {
@@ -110,12 +120,12 @@ public final class Router {
         }
     }
 
-    private Response toResponse(Request request, Throwable exception) {
+    private Response toResponse(Route route, Throwable exception) {
         Throwable cause = exception instanceof CompletionException ? requireNonNull(exception.getCause()) : exception;
         if (exceptionMapper.apply(cause) instanceof MatrixException matrixException) {
             return matrixException.toResponse();
         }
-        LOG.error("{} {} failed", request.getMethod(), request.getRawPath().replaceAll("[^!-~]", "?"), cause);
+        LOG.error("{} failed", route.name, cause);
         return new MatrixException(500, "M_UNKNOWN", "internal error; the server's log has the cause").toResponse();
     }
 
@@ -131,7 +141,7 @@ public final class Router {
         CompletableFuture<Response> handle(Request request);
     }
 
-    private record Route(AsyncHandler handler, Map<String, Integer> parameterIndexes) {}
+    private record Route(String name, AsyncHandler handler, Map<String, Integer> parameterIndexes) {}
 
     private static final class PathNode {
         /** The key of the child for a parameter. No segment can equal it. */

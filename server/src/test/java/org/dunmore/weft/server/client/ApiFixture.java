@@ -169,9 +169,11 @@ final class ApiFixture implements TimeSource, CommitGate {
             if (accessToken != null) {
                 head.headers().add("authorization", "Bearer " + accessToken);
             }
-            return submitToLoop(() -> api.getRouter()
-                    .route(new Request(head, body, clientAddress))
-                    .thenApply(Reply::read));
+            return submitToLoop(() -> {
+                CompletableFuture<Response> response = new CompletableFuture<>();
+                api.getRouter().route(new Request(head, body, clientAddress), response::complete);
+                return response.thenApply(Reply::read);
+            });
         }
 
         CompletableFuture<Reply> startRequest(String method, String path, String body) {

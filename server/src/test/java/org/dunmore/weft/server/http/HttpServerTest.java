@@ -237,6 +237,27 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
+    void framesPipelinedHeadAndStreamedResponsesExactly() throws Exception {
+        router.add("GET", "/stream", _ -> {
+            ArrayDeque<byte[]> chunks =
+                    new ArrayDeque<>(List.of("a".repeat(26).getBytes(UTF_8), new byte[0], "b".getBytes(UTF_8)));
+            return Response.stream("text/plain", chunks::poll);
+        });
+        startServer(LIMITS);
+        String head =
+                "HTTP/1.1 200 OK\r\naccess-control-allow-origin: *\r\ncache-control: no-store\r\ncontent-type: text/plain\r\n";
+        String chunkedHead = head + "transfer-encoding: chunked\r\n\r\n";
+        assertThat(exchange("PUT /echo/x HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 1\r\n\r\ny"
+                        + "HEAD /echo/literal HTTP/1.1\r\n\r\nHEAD /stream HTTP/1.1\r\n\r\n"
+                        + "GET /stream HTTP/1.1\r\n\r\nGET /stream HTTP/1.0\r\n\r\nGET /echo/literal HTTP/1.1\r\n\r\n"))
+                .isEqualTo("HTTP/1.1 100 Continue\r\n\r\n" + head + "content-length: 2\r\n\r\nxy"
+                        + head + "content-length: 7\r\n\r\n"
+                        + chunkedHead
+                        + chunkedHead + "1a\r\n" + "a".repeat(26) + "\r\n1\r\nb\r\n0\r\n\r\n"
+                        + head + "connection: close\r\n\r\n" + "a".repeat(26) + "b");
+    }
+
+    @Test
     void streamFollowsTheReaderAndAFailureTruncatesIt() throws Exception {
         AtomicInteger chunkCount = new AtomicInteger();
         router.add(

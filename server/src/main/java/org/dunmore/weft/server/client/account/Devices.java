@@ -42,7 +42,12 @@ public final class Devices {
 
     /** Returns the session of the request's access token, or throws {@link MatrixException}. */
     Session authenticate(Request request) {
-        return sessionsByTokenHash.computeIfAbsent(Secrets.hashToken(request.getAccessToken()), tokenHash -> {
+        return getSession(Secrets.hashToken(request.getAccessToken()));
+    }
+
+    /** Returns the session of the access token with {@code tokenHash}, or throws {@link MatrixException}. */
+    Session getSession(String tokenHash) {
+        return sessionsByTokenHash.computeIfAbsent(tokenHash, _ -> {
             ObjectNode token = tokens.find(tokenHash);
             if (token == null) {
                 throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is not valid");
@@ -50,7 +55,8 @@ public final class Devices {
             return new Session(
                     token.get("user_id").stringValue(),
                     token.get("device_id").stringValue(),
-                    token.get("number").longValue());
+                    token.get("number").longValue(),
+                    tokenHash);
         });
     }
 

@@ -5,4 +5,4 @@ package org.dunmore.weft.server.client.account;
  *
  * @param deviceNumber unique on this server, and never reused
  */
-public record Session(String userId, String deviceId, long deviceNumber) {}
+public record Session(String userId, String deviceId, long deviceNumber, String tokenHash) {}

@@ -39,6 +39,11 @@ public final class SessionRouter {
         return devices.authenticate(request);
     }
 
+    /** Throws {@link MatrixException} if the access token with {@code tokenHash} has been revoked. */
+    public void requireValidToken(String tokenHash) {
+        var _ = devices.getSession(tokenHash);
+    }
+
     public void add(String method, String pattern, BiFunction<Request, Session, Response> handler) {
         router.add(method, PREFIX + pattern, request -> handler.apply(request, devices.authenticate(request)));
     }

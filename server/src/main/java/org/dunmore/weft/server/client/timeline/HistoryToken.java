@@ -37,7 +37,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
                     .tokens()
                     .parseToken(text, reader.viewer(), parameterName)
                     .cursors()
-                    .get(reader.getRoom().getNumber());
+                    .findCursor(reader.getRoom().getNumber());
             return cursor == null ? UNBOUNDED : fromLogPosition(cursor.position());
         }
         Matcher matcher = SYNTAX.matcher(text);

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,13 +32,14 @@ final class SyncBatch {
 
     private final TimelineServices services;
     private final Viewer viewer;
+    private final SyncUser user;
     private final SyncOptions options;
     private final SyncToken since;
     private final boolean isInitial;
     private final int maxPageBytes;
     private final long startNanos = System.nanoTime();
     private final InviteUpdates invites;
-    private final Map<Integer, RoomCursor> cursors = new LinkedHashMap<>();
+    private final List<RoomCursors.Change> cursorChanges = new ArrayList<>();
     private final List<Page> pages = new ArrayList<>();
     private final List<Window> windows = new ArrayList<>();
     private final List<RoomUpdate> joinedRooms = new ArrayList<>();
@@ -49,8 +48,8 @@ final class SyncBatch {
     /** The rooms that end with the user's member event alone, because the user may read nothing else. */
     private final Map<RoomId, RenderedEvent> closedRooms = new LinkedHashMap<>();
 
-    /** The rooms for which no invite is reported, because they are or will be in another section. */
-    private final Set<RoomId> memberRoomIds = new HashSet<>();
+    /** The rooms that get their first cursor in this or a later response. */
+    private final Set<RoomId> newRoomIds = new HashSet<>();
 
     private final List<byte[]> accountData;
     private final SyncToken nextToken;
@@ -67,9 +66,15 @@ final class SyncBatch {
     private record Window(RoomReader reader, int endPosition) {}
 
     /** {@code sinceToken} is null in an initial sync. */
-    SyncBatch(TimelineServices services, Viewer viewer, SyncOptions options, @Nullable SyncToken sinceToken) {
+    SyncBatch(
+            TimelineServices services,
+            Viewer viewer,
+            SyncUser user,
+            SyncOptions options,
+            @Nullable SyncToken sinceToken) {
         this.services = services;
         this.viewer = viewer;
+        this.user = user;
         this.options = options;
         isInitial = sinceToken == null;
         maxPageBytes = services.pageSizes().getMaxBytes(viewer);
@@ -81,13 +86,17 @@ final class SyncBatch {
         readWindows();
         readRemoteInvites();
         long streamPosition = services.userData().getStreamPosition();
-        accountData = streamPosition == since.streamPosition() && !isInitial
+        accountData = user.streamPosition <= since.streamPosition() && !isInitial
                 ? List.of()
                 : options.accountData()
                         .selectByType(
                                 services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
         nextToken = new SyncToken(
-                latestJoinTimestamp, since.replayTimestamp(), streamPosition, cursors, invites.selectInvites());
+                latestJoinTimestamp,
+                since.replayTimestamp(),
+                streamPosition,
+                since.cursors().applyChanges(cursorChanges),
+                invites.selectInvites());
     }
 
     SyncToken getNextToken() {
@@ -117,11 +126,11 @@ final class SyncBatch {
         }
     }
 
-    Response toResponse() {
+    /** {@code tokenText} is the text of {@link #getNextToken}. */
+    Response toResponse(String tokenText) {
         SyncOutput syncOutput = new SyncOutput(options.coding());
         JsonOutput output = syncOutput.getJson().beginObject();
-        output.writeString("next_batch", services.tokens().formatToken(nextToken, viewer))
-                .writeEvents("account_data", accountData);
+        output.writeString("next_batch", tokenText).writeEvents("account_data", accountData);
         output.beginObject("rooms").beginObject("join");
         joinedRooms.forEach(update -> update.write(syncOutput));
         output.endObject().beginObject("leave");
@@ -138,44 +147,43 @@ final class SyncBatch {
     }
 
     private void planRooms() {
-        for (Room room : services.memberships().getRooms(viewer.userId())) {
-            if (!since.cursors().containsKey(room.getNumber())) {
-                planRoom(room);
+        RoomCursors cursors = since.cursors();
+        for (int roomNumber : services.registry().getRoomNumbers(viewer.userId(), user)) {
+            if (cursors.findCursor(roomNumber) == null) {
+                planRoom(services.registry().getRoom(roomNumber).view, null);
             }
         }
         // A window may have been deferred with latestJoinTimestamp, which then needs the join of every room again.
-        boolean keepsCursors = windows.isEmpty()
-                && !options.fullState()
-                && since.streamPosition() == services.userData().getStreamPosition();
-        for (Map.Entry<Integer, RoomCursor> entry : since.cursors().entrySet()) {
-            Room room = requireNonNull(services.rooms().findRoom(entry.getKey()));
-            if (keepsCursors
-                    && options.room().acceptsRoom(room.getId())
-                    && entry.getValue().isCurrent(services.views().getView(room))) {
-                cursors.put(entry.getKey(), entry.getValue());
-                memberRoomIds.add(room.getId());
-            } else {
-                planRoom(room);
+        boolean keepsCursors =
+                windows.isEmpty() && !options.fullState() && user.streamPosition <= since.streamPosition();
+        for (int index = 0; index < cursors.getCount(); index++) {
+            SyncRoom room = services.registry().getRoom(cursors.getRoomNumber(index));
+            RoomCursor cursor = cursors.getCursor(index);
+            if (!options.room().acceptsRoom(room.view.getRoom().getId())) {
+                cursorChanges.add(new RoomCursors.Change(cursors.getRoomNumber(index), null));
+            } else if (!keepsCursors || room.streamPosition > since.streamPosition() || !cursor.isCurrent(room.view)) {
+                planRoom(room.view, cursor);
             }
         }
     }
 
-    private void planRoom(Room room) {
+    private void planRoom(RoomView view, @Nullable RoomCursor cursor) {
+        Room room = view.getRoom();
         if (!options.room().acceptsRoom(room.getId())) {
             return;
         }
-        RoomView view = services.views().getView(room);
         ReadAccess access = isInitial
                 ? view.getAccess(viewer.userId())
                 : view.getAccess(viewer.userId()).extendToLogPrefix();
         RoomReader reader = new RoomReader(services, viewer, view, access);
-        RoomCursor cursor = since.cursors().get(room.getNumber());
+
         StateEvent join = access.findLatestJoin();
         if (join != null) {
             latestJoinTimestamp = Math.max(latestJoinTimestamp, join.timestamp());
         }
         boolean isPending = access.getMembership() == Membership.INVITE || access.getMembership() == Membership.KNOCK;
         if (cursor != null && join == null) {
+            cursorChanges.add(new RoomCursors.Change(room.getNumber(), null));
             closeRoom(room.getId());
             hasBacklog |= isPending;
         } else if (cursor != null) {
@@ -194,7 +202,9 @@ final class SyncBatch {
             }
             return;
         }
-        memberRoomIds.add(room.getId());
+        if (cursor == null) {
+            newRoomIds.add(room.getId());
+        }
     }
 
     /** Serves the shortest backlogs first, and divides what they leave among the rest, in shares that fit a chunk. */
@@ -237,25 +247,34 @@ final class SyncBatch {
         if (!reader.access().isJoined() && reachedEnd) {
             update.addFinalMembership();
             leftRooms.add(update);
+            cursorChanges.add(new RoomCursors.Change(reader.getRoom().getNumber(), null));
             return;
         }
-        cursors.put(reader.getRoom().getNumber(), update.getCursor());
+        cursorChanges.add(new RoomCursors.Change(reader.getRoom().getNumber(), update.getCursor()));
         if (!update.isEmpty()) {
             joinedRooms.add(update);
         }
     }
 
     private void readRemoteInvites() {
-        for (RoomGateway.RemoteInvite invite : services.remoteInvites().getInvites(viewer.userId())) {
-            if (!memberRoomIds.contains(invite.roomId()) && options.room().acceptsRoom(invite.roomId())) {
+        for (RoomGateway.RemoteInvite invite : services.registry().getRemoteInvites(viewer.userId(), user)) {
+            if (reportsInvitesOf(invite.roomId())) {
                 invites.addRemoteInvite(invite);
             }
         }
         for (RoomId roomId : invites.getEndedRoomIds()) {
-            if (!memberRoomIds.contains(roomId) && options.room().acceptsRoom(roomId)) {
+            if (reportsInvitesOf(roomId)) {
                 closeRoom(roomId);
             }
         }
+    }
+
+    /** Returns false for a room that is filtered out, or that is or will be in another section. */
+    private boolean reportsInvitesOf(RoomId roomId) {
+        Room room = services.rooms().findRoom(roomId);
+        return options.room().acceptsRoom(roomId)
+                && !newRoomIds.contains(roomId)
+                && (room == null || since.cursors().findCursor(room.getNumber()) == null);
     }
 
     private void closeRoom(RoomId roomId) {

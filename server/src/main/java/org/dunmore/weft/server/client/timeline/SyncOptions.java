@@ -5,6 +5,7 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The parameters of a /sync request, other than {@code since} and {@code timeout}. */
@@ -20,19 +21,28 @@ record SyncOptions(
         boolean useStateAfter,
         ContentCoding coding) {
 
-    static SyncOptions fromRequest(Request request, Viewer viewer, UserDataSource userData) {
+    /** Options with the value of the parameter {@code filter}. A stored filter never changes. */
+    record Parsed(String filterText, SyncOptions options) {}
+
+    /** Returns {@code previous}, the result for the user's last request, if {@code request} has the same options. */
+    static Parsed parseRequest(Request request, Viewer viewer, UserDataSource userData, @Nullable Parsed previous) {
         String text = Objects.requireNonNullElse(request.findQueryParameter("filter"), "");
+        boolean fullState = "true".equals(request.findQueryParameter("full_state"));
+        boolean useStateAfter = "true".equals(request.findQueryParameter("use_state_after"));
+        if (previous != null
+                && text.equals(previous.filterText)
+                && fullState == previous.options.fullState
+                && useStateAfter == previous.options.useStateAfter
+                && request.getResponseCoding() == previous.options.coding) {
+            return previous;
+        }
         JsonNode filter = text.isEmpty()
                 ? Json.MAPPER.missingNode()
                 : text.startsWith("{") ? EventFilter.parseInline(text) : userData.findFilter(viewer.userId(), text);
         if (filter == null) {
             throw MatrixException.invalidParameter("query parameter filter names no filter of this user");
         }
-        return fromFilter(
-                filter,
-                "true".equals(request.findQueryParameter("full_state")),
-                "true".equals(request.findQueryParameter("use_state_after")),
-                request.getResponseCoding());
+        return new Parsed(text, fromFilter(filter, fullState, useStateAfter, request.getResponseCoding()));
     }
 
     static SyncOptions fromFilter(JsonNode filter, boolean fullState, boolean useStateAfter, ContentCoding coding) {

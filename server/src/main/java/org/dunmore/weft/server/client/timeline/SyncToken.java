@@ -13,31 +13,27 @@ import org.dunmore.weft.core.event.RoomId;
  * @param replayTimestamp 0, or the {@code latestJoinTimestamp} at which the server was found to have lost data: a room
  *     that the user joined up to then is sent from its start when it reappears
  * @param streamPosition the position in the stream of account data and receipts
- * @param cursors by room number
+ * @param cursors of the joined rooms
  * @param invites for each room with a pending invite or knock, the hash code of that event's ID
  */
 record SyncToken(
         long latestJoinTimestamp,
         long replayTimestamp,
         long streamPosition,
-        Map<Integer, RoomCursor> cursors,
+        RoomCursors cursors,
         Map<RoomId, Integer> invites) {
-    static final SyncToken EMPTY = new SyncToken(0, 0, 0, Map.of(), Map.of());
+    static final SyncToken EMPTY = new SyncToken(0, 0, 0, RoomCursors.EMPTY, Map.of());
 
     SyncToken {
-        // A waiting request holds its token, and these copies are a fraction of the size of a hash map.
-        cursors = Map.copyOf(cursors);
-        invites = Map.copyOf(invites);
+        // A waiting request holds its token, and this copy is a fraction of the size of a hash map.
+        invites = invites.isEmpty() ? Map.of() : Map.copyOf(invites);
     }
 
     static SyncToken read(ByteReader reader) {
         long latestJoinTimestamp = reader.readVarlong();
         long replayTimestamp = reader.readVarlong();
         long streamPosition = reader.readVarlong();
-        Map<Integer, RoomCursor> cursors = new HashMap<>();
-        for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
-            cursors.put(reader.readVarint(), RoomCursor.read(reader));
-        }
+        RoomCursors cursors = RoomCursors.read(reader);
         Map<RoomId, Integer> invites = new HashMap<>();
         for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
             invites.put(RoomId.read(reader), reader.readInt());
@@ -47,7 +43,7 @@ record SyncToken(
 
     void write(ByteWriter writer) {
         writer.writeVarint(latestJoinTimestamp).writeVarint(replayTimestamp).writeVarint(streamPosition);
-        writer.writeList(cursors.entrySet(), (entry, _) -> entry.getValue().write(writer.writeVarint(entry.getKey())));
+        cursors.write(writer);
         writer.writeList(invites.entrySet(), (entry, _) -> {
             entry.getKey().write(writer);
             writer.writeInt(entry.getValue());

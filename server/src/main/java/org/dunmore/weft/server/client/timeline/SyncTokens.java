@@ -70,7 +70,7 @@ final class SyncTokens {
     }
 
     String formatToken(SyncToken token, Viewer viewer) {
-        ByteWriter writer = new ByteWriter().writeLong(bootId);
+        ByteWriter writer = new ByteWriter(64 + 16 * token.cursors().getCount()).writeLong(bootId);
         token.write(writer);
         writer.writeBytes(computeTag(mac, viewer, writer.getBuffer(), writer.size()));
         return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
@@ -83,9 +83,9 @@ final class SyncTokens {
                 return decodeToken(Base64.getUrlDecoder().decode(text.substring(PREFIX.length())), viewer);
             }
         } catch (MalformedDataException | IllegalArgumentException e) {
-            throw createRefusal(parameterName);
+            throw createTokenError(parameterName);
         }
-        throw createRefusal(parameterName);
+        throw createTokenError(parameterName);
     }
 
     private SyncToken decodeToken(byte[] bytes, Viewer viewer) {
@@ -100,7 +100,8 @@ final class SyncTokens {
         }
         byte[] boot = store.get(createBootKey(tokenBootId));
         if (boot == null) {
-            return new SyncToken(token.latestJoinTimestamp(), token.latestJoinTimestamp(), 0, Map.of(), Map.of());
+            return new SyncToken(
+                    token.latestJoinTimestamp(), token.latestJoinTimestamp(), 0, RoomCursors.EMPTY, Map.of());
         }
         ByteReader bootReader = new ByteReader(boot);
         int bootIndex = bootReader.readInt();
@@ -110,7 +111,7 @@ final class SyncTokens {
 
     private SyncToken limitToken(SyncToken token, int nextBootIndex) {
         Map<Integer, RoomCursor> cursors = new LinkedHashMap<>();
-        token.cursors().forEach((roomNumber, cursor) -> {
+        token.cursors().toMap().forEach((roomNumber, cursor) -> {
             Lengths lengths = findLengths(roomNumber, nextBootIndex);
             if (lengths != null) {
                 RoomCursor limited = new RoomCursor(
@@ -122,8 +123,10 @@ final class SyncTokens {
                         roomNumber, cursor.state().roomLength() > lengths.eventCount ? limited.forgetState() : limited);
             }
         });
-        long replayTimestamp = cursors.equals(token.cursors()) ? token.replayTimestamp() : token.latestJoinTimestamp();
-        return new SyncToken(token.latestJoinTimestamp(), replayTimestamp, 0, cursors, token.invites());
+        long replayTimestamp =
+                cursors.equals(token.cursors().toMap()) ? token.replayTimestamp() : token.latestJoinTimestamp();
+        return new SyncToken(
+                token.latestJoinTimestamp(), replayTimestamp, 0, RoomCursors.fromMap(cursors), token.invites());
     }
 
     /** Returns the lengths at the start of a boot, or null if the room did not exist then. */
@@ -163,7 +166,7 @@ final class SyncTokens {
         }
     }
 
-    private static MatrixException createRefusal(String parameterName) {
+    private static MatrixException createTokenError(String parameterName) {
         return MatrixException.invalidParameter(
                 "query parameter " + parameterName + " is not a token that this server gave to this user");
     }

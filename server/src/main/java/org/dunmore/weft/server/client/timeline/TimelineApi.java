@@ -1,11 +1,9 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.view.HistoryOrder;
-import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
@@ -29,26 +27,23 @@ public final class TimelineApi {
 
     public TimelineApi(ServerContext context, UserDataSource userData) {
         RoomRegistry rooms = context.rooms();
-        RemoteInvites remoteInvites = new RemoteInvites(context.gateway());
+        ViewRegistry views = new ViewRegistry(context.store(), rooms);
+        WorkQueue workQueue = new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp);
         services = new TimelineServices(
                 rooms,
-                new ViewRegistry(context.store(), rooms),
-                new MembershipIndex(rooms, userId -> {
-                    remoteInvites.handleMembershipChange();
-                    wakeUser(userId);
-                }),
-                remoteInvites,
+                views,
+                new SyncRegistry(context, views, userData, workQueue),
                 userData,
                 new RenderCache(),
                 new ChunkCache(),
                 new PageSizes(context.time()),
                 new RoomSummaries(),
                 new SyncTokens(context.store(), rooms),
-                new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp));
+                workQueue);
         sync = new SyncEndpoint(services, context.eventLoop(), context.time());
-        rooms.addAppendListener(sync::handleAppend);
+
         AutoSealer.startPolling(context, services.views());
-        context.gateway().addInviteListener(sync::wakeUser);
+
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(
                         () -> indexLargeBacklogs(context.commitGate()),
@@ -71,25 +66,14 @@ public final class TimelineApi {
                 .add("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
     }
 
-    /** Makes the waiting sync requests of {@code userId} look for news. */
-    public void wakeUser(String userId) {
-        sync.wakeUser(userId);
+    /** Call it after each change of the account data of {@code userId}. */
+    public void handleAccountData(String userId) {
+        services.registry().handleAccountData(userId);
     }
 
-    /** Makes the waiting sync requests of the members of {@code room} look for news. */
-    public void wakeRoom(Room room) {
-        sync.wakeRoom(room);
-    }
-
-    /** Returns the rooms to which the local user {@code userId} is joined. */
-    public List<Room> getJoinedRooms(String userId) {
-        return services.memberships().getJoinedRooms(userId);
-    }
-
-    /** Returns whether the timelines of {@code userId} show the event at {@code position}. */
-    public boolean canSee(String userId, Room room, int position) {
-        RoomView view = services.views().getView(room);
-        return view.getAccess(userId).canSee(position) && view.showEvent(position, view.createDependencies()) != null;
+    /** Call it after each new receipt in {@code room}. */
+    public void handleReceipt(Room room) {
+        services.registry().handleReceipt(room);
     }
 
     /** Throws the {@code MatrixException} with which /sync would refuse {@code filter}. */

@@ -3,7 +3,6 @@ package org.dunmore.weft.server.client.timeline;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.http.MatrixException;
@@ -13,8 +12,7 @@ import org.dunmore.weft.server.http.Request;
 record TimelineServices(
         RoomRegistry rooms,
         ViewRegistry views,
-        MembershipIndex memberships,
-        RemoteInvites remoteInvites,
+        SyncRegistry registry,
         UserDataSource userData,
         RenderCache renderCache,
         ChunkCache chunkCache,

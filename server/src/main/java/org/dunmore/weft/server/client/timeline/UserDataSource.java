@@ -11,6 +11,9 @@ public interface UserDataSource {
     /** Returns the device that sent {@code request}, or throws {@link MatrixException}. */
     Viewer authenticate(Request request);
 
+    /** Throws {@link MatrixException} if the access token of {@code viewer} has been revoked. */
+    void requireValidToken(Viewer viewer);
+
     /** Returns the transaction ID if this device sent the event at {@code position}, whose sender is the viewer. */
     @Nullable
     String findTransactionId(Viewer viewer, Room room, int position);

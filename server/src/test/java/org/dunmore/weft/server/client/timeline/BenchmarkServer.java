@@ -51,6 +51,7 @@ final class BenchmarkServer implements AutoCloseable, GroupCommitter.Listener {
     BenchmarkServer() throws IOException {
         committer = new GroupCommitter(database, eventLoop, this);
         roomId = callOnLoop(() -> {
+            server.monotonicClock = () -> System.nanoTime() / 1_000_000;
             server.start(committer.getStore(), eventLoop);
             return reader.createRoom();
         });

@@ -8,7 +8,7 @@ import org.dunmore.weft.federation.TimeSource;
 import org.junit.jupiter.api.Test;
 
 class PageSizesTest {
-    private static final Viewer VIEWER = new Viewer("@alice:west.test", "DEVICE");
+    private static final Viewer VIEWER = new Viewer("@alice:west.test", "DEVICE", "");
 
     private long nowMillis;
 
@@ -37,7 +37,7 @@ class PageSizesTest {
     @Test
     void concurrentReadersShareOneLimit() {
         for (int round = 0; round < 5; round++) {
-            IntStream.range(0, 7).forEach(index -> readPage(new Viewer("@bob:west.test", "D" + index), 1));
+            IntStream.range(0, 7).forEach(index -> readPage(new Viewer("@bob:west.test", "D" + index, ""), 1));
             readPage(VIEWER, 1);
         }
         assertThat(sizes.getMaxBytes(VIEWER)).isEqualTo(1 << 20);

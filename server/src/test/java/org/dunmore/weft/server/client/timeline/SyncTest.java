@@ -102,6 +102,47 @@ class SyncTest extends TwoServerRoom {
     }
 
     @Test
+    void busyLongPollGetsTheEventsOfOneIntervalTogether() {
+        CompletableFuture<TestUser.Reply> first = startLongPoll(new SyncClient(alice, room).token);
+        creator.sendText(room, "first");
+        west.runTasks();
+        assertThat(first).isDone();
+
+        CompletableFuture<TestUser.Reply> second =
+                startLongPoll(first.join().body().get("next_batch").stringValue());
+        for (String text : List.of("second", "third")) {
+            creator.sendText(room, text);
+            west.runTasks();
+        }
+        west.advanceSeconds(1);
+        assertThat(TestUser.listTexts(second.getNow(null).body().at("/rooms/join/" + room + "/timeline/events")))
+                .containsExactly("second", "third");
+    }
+
+    @Test
+    void longPollsOfOneUserKeepTheirOwnTimeoutsAndAllWake() {
+        String token = new SyncClient(alice, room).token;
+        List<CompletableFuture<TestUser.Reply>> longPolls = List.of(startLongPoll(token), startLongPoll(token));
+        CompletableFuture<TestUser.Reply> shortPoll = alice.startRequest("/sync?timeout=2000&since=" + token);
+        CompletableFuture<TestUser.Reply> mediumPoll = alice.startRequest("/sync?timeout=5000&since=" + token);
+        west.advanceSeconds(3);
+        assertThat(shortPoll).isDone();
+        assertThat(mediumPoll).isNotDone();
+        west.advanceSeconds(3);
+        assertThat(mediumPoll).isDone();
+        assertThat(longPolls).noneMatch(CompletableFuture::isDone);
+
+        creator.sendText(room, "hello");
+        west.runTasks();
+        assertThat(longPolls)
+                .allMatch(poll -> poll.getNow(null).body().toString().contains("hello"));
+    }
+
+    private CompletableFuture<TestUser.Reply> startLongPoll(String token) {
+        return alice.startRequest("/sync?timeout=30000&since=" + token);
+    }
+
+    @Test
     void backlogOfOneRoomDoesNotDelayAnother() {
         RoomId quietRoom = creator.createRoom(alice);
         SyncClient client = new SyncClient(alice, quietRoom);
@@ -149,7 +190,7 @@ class SyncTest extends TwoServerRoom {
                 "/sync?timeout=30000&since=" + response.get("next_batch").stringValue());
         assertThat(poll).isNotDone();
         west.userData.accountData.add(TestServer.toJson("{'type':'m.direct','content':{}}"));
-        west.api.wakeUser(alice.id());
+        west.api.handleAccountData(alice.id());
         west.runTasks();
         assertThat(poll.getNow(null)
                         .assertOk()
@@ -326,6 +367,7 @@ class SyncTest extends TwoServerRoom {
         creator.sendTexts(room, "text", 400);
         assertUnreadCount(client, 403);
         west.userData.setReadPosition(west.getRoom(room).getLength() - 3);
+        west.api.handleReceipt(west.getRoom(room));
         assertUnreadCount(client, 2);
         alice.sendText(room, "own");
         assertUnreadCount(client, 0);

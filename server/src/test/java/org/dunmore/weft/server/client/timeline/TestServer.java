@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -48,6 +49,7 @@ final class TestServer implements TimeSource, CommitGate {
 
     private EmbeddedChannel channel;
     private long monotonicMillis;
+    LongSupplier monotonicClock = () -> monotonicMillis;
 
     TestServer(String name) {
         this.name = name;
@@ -67,6 +69,7 @@ final class TestServer implements TimeSource, CommitGate {
     /** Discards everything in memory and starts on {@code newStore}. */
     void restart(KeyValueStore newStore) {
         channel = new EmbeddedChannel();
+        channel.freezeTime();
         start(newStore, channel.eventLoop());
     }
 
@@ -151,13 +154,14 @@ final class TestServer implements TimeSource, CommitGate {
     void runTasks() {
         long delayNanos;
         do {
+            channel.advanceTimeBy(1, TimeUnit.MICROSECONDS);
             delayNanos = channel.runScheduledPendingTasks();
         } while (delayNanos >= 0 && delayNanos < 1000);
     }
 
     @Override
     public long getMonotonicMillis() {
-        return monotonicMillis;
+        return monotonicClock.getAsLong();
     }
 
     @Override

@@ -145,9 +145,9 @@ record TestUser(TestServer server, String id) {
     CompletableFuture<Reply> startRequest(String path) {
         HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/_matrix/client/v3" + path);
         head.headers().add("authorization", "Bearer " + id).add("accept-encoding", server.acceptEncoding);
-        CompletableFuture<Reply> reply = server.router
-                .route(new Request(head, new byte[0], InetAddress.getLoopbackAddress()))
-                .thenApply(Reply::fromResponse);
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        server.router.route(new Request(head, new byte[0], InetAddress.getLoopbackAddress()), response::complete);
+        CompletableFuture<Reply> reply = response.thenApply(Reply::fromResponse);
         server.runTasks();
         return reply;
     }

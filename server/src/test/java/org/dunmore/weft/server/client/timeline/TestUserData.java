@@ -29,10 +29,16 @@ final class TestUserData implements UserDataSource {
 
     @Override
     public Viewer authenticate(Request request) {
-        if (revokedTokens.contains(request.getAccessToken())) {
+        Viewer viewer = new Viewer(request.getAccessToken(), "DEVICE", request.getAccessToken());
+        requireValidToken(viewer);
+        return viewer;
+    }
+
+    @Override
+    public void requireValidToken(Viewer viewer) {
+        if (revokedTokens.contains(viewer.tokenHash())) {
             throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is revoked");
         }
-        return new Viewer(request.getAccessToken(), "DEVICE");
     }
 
     @Override
