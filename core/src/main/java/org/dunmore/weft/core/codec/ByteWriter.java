@@ -141,7 +141,8 @@ public final class ByteWriter {
         return this;
     }
 
-    private void ensureCapacity(int additionalBytes) {
+    /** Makes {@link #getBuffer()} long enough for {@code additionalBytes} after {@link #size()}. */
+    void ensureCapacity(int additionalBytes) {
         if (additionalBytes > buffer.length - size) {
             grow(additionalBytes);
         }

@@ -8,6 +8,7 @@ import java.lang.ref.Cleaner;
 
 /** Length-prefixed blocks that are zstd-compressed where that makes them shorter. Not thread-safe. */
 public final class Compression {
+    private static final int MAX_HEADER_BYTES = 10;
     private static final Cleaner CLEANER = Cleaner.create();
     private static final ThreadLocal<Contexts> CONTEXTS = ThreadLocal.withInitial(Compression::createContexts);
 
@@ -25,13 +26,19 @@ public final class Compression {
     /** Writes the varint {@code 2 * length + compressed}, then the bytes or a length-prefixed zstd frame. */
     public void writeBlock(byte[] source, int offset, int length, ByteWriter output) {
         if (length >= minBytes) {
-            byte[] frame = new byte[(int) Zstd.compressBound(length)];
+            // The frame is written behind the space for its header, and then moved up to the header.
+            int capacity = (int) Zstd.compressBound(length);
+            int frameOffset = output.size() + MAX_HEADER_BYTES;
+            output.ensureCapacity(MAX_HEADER_BYTES + capacity);
+            byte[] buffer = output.getBuffer();
             int frameLength = CONTEXTS.get()
                     .compressor
                     .setLevel(level)
-                    .compressByteArray(frame, 0, frame.length, source, offset, length);
+                    .compressByteArray(buffer, frameOffset, capacity, source, offset, length);
             if (frameLength + 3 < length) {
-                output.writeVarint(2L * length + 1).writeVarint(frameLength).writeBytes(frame, 0, frameLength);
+                output.writeVarint(2L * length + 1)
+                        .writeVarint(frameLength)
+                        .writeBytes(buffer, frameOffset, frameLength);
                 return;
             }
         }

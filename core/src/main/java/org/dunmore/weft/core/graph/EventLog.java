@@ -8,7 +8,6 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one room by position. Only the last segment and a shared cache are in the heap.
@@ -19,18 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class EventLog {
     private static final Compression COMPRESSION = new Compression(1, 4096);
 
+    /** A room that grows slowly starts each segment this small, because a server has hundreds of such rooms. */
+    private static final int INITIAL_TAIL_BYTES = 256;
+
     private final KeyValueStore store;
     private final int roomNumber;
     private final RoomCaches caches;
-    private final RowWriter rowWriter = new RowWriter();
-    private Segment tail = new Segment(256);
+    private Segment tail = new Segment(INITIAL_TAIL_BYTES);
     private int length;
     private int flushedLength;
     private int flushedTailBytes;
-
-    // Consecutive reads mostly hit one segment.
-    private @Nullable Segment lastReadSegment;
-    private int lastReadStart;
 
     EventLog(KeyValueStore store, int roomNumber, RoomCaches caches) {
         this.store = store;
@@ -61,7 +58,8 @@ final class EventLog {
     StoredEvent getEvent(int position) {
         Objects.checkIndex(position, length);
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment = position >= length - tail.rowCount ? tail : findCachedSegment(position - rowIndex);
+        Segment segment =
+                position >= length - tail.rowCount ? tail : caches.segments().find(roomNumber, position - rowIndex);
         if (segment == null) {
             byte[] row = caches.rows().get(roomNumber, position);
             if (row != null) {
@@ -75,7 +73,8 @@ final class EventLog {
     /** Keeps a row that later events are likely to cite, so that reading it then does not load its whole segment. */
     void retainRow(int position) {
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment = position >= length - tail.rowCount ? tail : findCachedSegment(position - rowIndex);
+        Segment segment =
+                position >= length - tail.rowCount ? tail : caches.segments().find(roomNumber, position - rowIndex);
         if (segment != null) {
             caches.rows().put(roomNumber, position, segment.copyRow(rowIndex));
         }
@@ -90,12 +89,12 @@ final class EventLog {
         if (content.length > RowWriter.MAX_INLINE_CONTENT_BYTES) {
             store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), content);
         }
-        tail.appendRow(rowWriter.encodeRow(row, length++, branch, cutPoint));
+        tail.appendRow(caches.rowWriter().encodeRow(row, length++, branch, cutPoint));
         if (row.signature() != null) {
             retainRow(length - 1);
         }
         if (tail.rowCount == Segment.ROW_COUNT) {
-            sealTail();
+            sealTail(cutPoint);
         } else if (cutPoint) {
             flushTail();
         }
@@ -110,28 +109,21 @@ final class EventLog {
         flushedTailBytes = tail.data.size();
     }
 
-    private void sealTail() {
-        ByteWriter value = new ByteWriter();
+    private void sealTail(boolean endOfAppend) {
+        ByteWriter value = caches.blockBuffer();
+        value.clear();
         COMPRESSION.writeBlock(tail.data.getBuffer(), 0, tail.data.size(), value);
         store.put(Table.SEGMENTS.createKey(roomNumber, length - Segment.ROW_COUNT), value.toByteArray());
-        caches.segments().put(roomNumber, length - Segment.ROW_COUNT, tail);
-        tail = new Segment(tail.data.size() + tail.data.size() / 8);
+        caches.segments().addSealed(roomNumber, length - Segment.ROW_COUNT, tail);
+        tail = new Segment(endOfAppend ? INITIAL_TAIL_BYTES : tail.data.size() + tail.data.size() / 8);
         flushedLength = length;
         flushedTailBytes = 0;
-    }
-
-    private @Nullable Segment findCachedSegment(int startPosition) {
-        if (lastReadSegment == null || lastReadStart != startPosition) {
-            lastReadSegment = caches.segments().get(roomNumber, startPosition);
-            lastReadStart = startPosition;
-        }
-        return lastReadSegment;
     }
 
     private Segment loadSegment(int startPosition) {
         byte[] value = requireNonNull(store.get(Table.SEGMENTS.createKey(roomNumber, startPosition)));
         Segment segment = new Segment(Compression.readBlock(new ByteReader(value), Integer.MAX_VALUE));
-        caches.segments().put(roomNumber, startPosition, segment);
+        caches.segments().addLoaded(roomNumber, startPosition, segment);
         return segment;
     }
 }

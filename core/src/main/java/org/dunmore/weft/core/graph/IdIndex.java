@@ -40,9 +40,9 @@ final class IdIndex {
     /** Adds the event at {@code position}, which must follow the last one added. */
     void add(EventId id, int position) {
         int entryCount = position - generationStart + 1;
-        if (entryCount * 2 > currentTable.length) {
+        if (entryCount * 4 > currentTable.length * 3) {
             long[] oldTable = currentTable;
-            currentTable = new long[oldTable.length * 4];
+            currentTable = new long[oldTable.length * 2];
             Arrays.stream(oldTable).filter(entry -> entry != 0).forEach(this::insertEntry);
         }
         insertEntry(getPrefix(id) << 24 | entryCount);

@@ -15,6 +15,34 @@ public final class LogRange {
     private final int endPosition;
     private final int[] runs;
 
+    /** Collects consecutive rows. */
+    static final class Builder {
+        private final Int2IntOpenHashMap offsetsByBranch = new Int2IntOpenHashMap(2);
+        private final IntArrayList runs = new IntArrayList(RUN_LENGTH);
+        private final int startPosition;
+        private int rowCount;
+
+        Builder(int startPosition) {
+            this.startPosition = startPosition;
+        }
+
+        void addRow(int branchIndex, int sequence) {
+            int offset = offsetsByBranch.getOrDefault(branchIndex, runs.size());
+            if (offset == runs.size()) {
+                offsetsByBranch.put(branchIndex, offset);
+                runs.add(branchIndex);
+                runs.add(sequence);
+                runs.add(0);
+            }
+            runs.set(offset + 2, sequence);
+            rowCount++;
+        }
+
+        LogRange build() {
+            return new LogRange(startPosition, startPosition + rowCount, runs.toIntArray());
+        }
+    }
+
     private LogRange(int startPosition, int endPosition, int[] runs) {
         this.startPosition = startPosition;
         this.endPosition = endPosition;
@@ -23,20 +51,12 @@ public final class LogRange {
 
     /** Reads the rows from {@code startPosition} up to but excluding {@code endPosition}. */
     public static LogRange scanRows(Room room, int startPosition, int endPosition) {
-        Int2IntOpenHashMap offsetsByBranch = new Int2IntOpenHashMap(2);
-        IntArrayList runs = new IntArrayList(RUN_LENGTH);
+        Builder builder = new Builder(startPosition);
         for (int position = startPosition; position < endPosition; position++) {
             StoredEvent event = room.getEvent(position);
-            int offset = offsetsByBranch.getOrDefault(event.getBranchIndex(), runs.size());
-            if (offset == runs.size()) {
-                offsetsByBranch.put(event.getBranchIndex(), offset);
-                runs.add(event.getBranchIndex());
-                runs.add(event.getSequence());
-                runs.add(0);
-            }
-            runs.set(offset + 2, event.getSequence());
+            builder.addRow(event.getBranchIndex(), event.getSequence());
         }
-        return new LogRange(startPosition, endPosition, runs.toIntArray());
+        return builder.build();
     }
 
     public static LogRange read(ByteReader reader) {

@@ -91,6 +91,11 @@ public final class PackImport {
         private @Nullable String checkedSender;
         private int maxStoredSequence;
         private int lastSequence;
+
+        /** Returns false for an origin without new events, whose certificate no check needs. */
+        boolean hasName(String serverName) {
+            return certificate != null && certificate.name().equals(serverName);
+        }
     }
 
     public PackImport(RoomRegistry registry, Room room, Pack pack, TrustRoot trustRoot) {
@@ -157,13 +162,16 @@ public final class PackImport {
 
     /** Returns how many new branches the pack starts in chains of {@code serverName} that already have one. */
     public int countForks(String serverName) {
+        if (originsByKey.values().stream().noneMatch(origin -> origin.hasName(serverName))) {
+            return 0;
+        }
         BitSet extendedReferences = new BitSet();
         IntSet extendedPositions = new IntOpenHashSet();
         Set<ServerKey> startedOrigins = new HashSet<>();
         int forkCount = 0;
         for (int index = 0; index < events.length; index++) {
             Pack.Entry entry = pack.entries().get(index);
-            if (!isNew(externalCount + index) || !getCertificate(index).name().equals(serverName)) {
+            if (!isNew(externalCount + index) || !origins[index].hasName(serverName)) {
                 continue;
             }
             boolean fork;
@@ -219,14 +227,14 @@ public final class PackImport {
         return aborted;
     }
 
-    /** Authorizes the remaining new events and appends them all. */
-    public void commit() {
+    /** Authorizes the remaining new events and appends them all, and returns where. */
+    public LogRange commit() {
         authorizeEvents(Long.MAX_VALUE);
         room.setPendingImport(null);
-        if (newCount == 0) {
-            return;
-        }
         int startPosition = room.getLength();
+        if (newCount == 0) {
+            return new LogRange.Builder(startPosition).build();
+        }
         Set<Branch> formerLatestBranches = new HashSet<>();
         for (ServerKey key : originsByKey.keySet()) {
             Origin origin = room.getChains().findOrigin(key);
@@ -234,7 +242,7 @@ public final class PackImport {
                 formerLatestBranches.add(origin.getLatestBranch());
             }
         }
-        room.appendRows(rows);
+        LogRange range = room.appendRows(rows);
         for (Branch tip : room.getChains().getTips()) {
             if (tip.headPosition >= startPosition
                     && tip.origin.branches.size() > 1
@@ -242,6 +250,7 @@ public final class PackImport {
                 forkTipCount++;
             }
         }
+        return range;
     }
 
     public int getWeight() {

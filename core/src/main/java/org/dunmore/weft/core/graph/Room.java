@@ -194,20 +194,24 @@ public final class Room {
     }
 
     /** Appends rows whose own signatures cover all of them. */
-    void appendRows(List<NewRow> rows) {
+    LogRange appendRows(List<NewRow> rows) {
         int startPosition = getLength();
         if (startPosition == 0) {
             store.put(Table.ROOMS.createKey(number), id.createEventId().toBytes());
         }
         int endPosition = startPosition + rows.size();
+        LogRange.Builder range = new LogRange.Builder(startPosition);
         for (NewRow row : rows) {
-            appendRow(row, getLength() + 1 == endPosition);
+            range.addRow(
+                    appendRow(row, getLength() + 1 == endPosition).index,
+                    row.event().sequence());
         }
         updateCurrentFrontier();
         registry.notifyAppended(this, startPosition, rows);
+        return range.build();
     }
 
-    private void appendRow(NewRow row, boolean cutPoint) {
+    private Branch appendRow(NewRow row, boolean cutPoint) {
         int position = getLength();
         Event event = row.event();
         Branch branch = chains.assignBranch(row, position, log);
@@ -220,6 +224,7 @@ public final class Room {
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();
         }
+        return branch;
     }
 
     int mergeFrontiersAfter(int[] positions) {

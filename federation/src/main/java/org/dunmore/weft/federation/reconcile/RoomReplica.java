@@ -295,13 +295,13 @@ public final class RoomReplica {
         endAuthorization(stream);
         int startPosition = room.getLength();
         importing = true;
+        LogRange range;
         try {
-            packImport.commit();
+            range = packImport.commit();
         } finally {
             importing = false;
         }
         int eventCount = PackCodec.readEventCount(bytes);
-        LogRange range = LogRange.scanRows(room, startPosition, room.getLength());
         link.recordImport(range, eventCount, packImport);
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);

@@ -43,6 +43,9 @@ public final class Database implements AutoCloseable {
     /** Larger values go to blob files, which compaction does not rewrite. */
     private static final int MIN_BLOB_BYTES = 4096;
 
+    /** The most that a batch's header, or that of one of its entries, takes. */
+    private static final int BATCH_OVERHEAD_BYTES = 12;
+
     private static final int MAX_OPEN_FILES = 512;
     private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.(log|sst|blob)");
 
@@ -182,7 +185,12 @@ public final class Database implements AutoCloseable {
      * case, and waits for the second.
      */
     synchronized void writeBatch(List<Write> writes, boolean sync) {
-        try (WriteBatch batch = new WriteBatch();
+        int batchBytes = BATCH_OVERHEAD_BYTES;
+        for (Write write : writes) {
+            byte[] value = write.value();
+            batchBytes += BATCH_OVERHEAD_BYTES + write.key().length + (value == null ? 0 : value.length);
+        }
+        try (WriteBatch batch = new WriteBatch(batchBytes);
                 WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
             for (Write write : writes) {
                 byte[] value = write.value();
