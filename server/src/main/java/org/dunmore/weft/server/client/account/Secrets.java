@@ -11,9 +11,6 @@ import org.dunmore.weft.core.crypto.Sha256;
 final class Secrets {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Creating a hasher takes longer than hashing a token. */
-    private static final ThreadLocal<Sha256> HASHER = ThreadLocal.withInitial(Sha256::new);
-
     private Secrets() {}
 
     static byte[] createBytes(int byteCount) {
@@ -29,7 +26,6 @@ final class Secrets {
 
     /** A token has too much entropy for a dictionary attack, so an unsalted fast hash suffices. */
     static String hashToken(String token) {
-        byte[] bytes = token.getBytes(UTF_8);
-        return Base64.getEncoder().encodeToString(HASHER.get().hash(bytes, 0, bytes.length));
+        return Base64.getEncoder().encodeToString(Sha256.hash(token.getBytes(UTF_8)));
     }
 }
