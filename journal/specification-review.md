@@ -49,6 +49,10 @@ The API tests' fixture had never read a streamed body, so the fuzzer had not ren
 `/context`, `/messages`, `/members` and filters. Deep nesting, 300 KB bodies, UTF-16, unpaired surrogates, `1e400` and broken
 percent-encoding were already refused correctly.
 
+To look for more leaks of the first kind, `VisibilityPropertyTest` compares `/sync`, `/messages`, `/state`, `/event` and `/context` with
+the specification's five rules after each step of a random history. After the fixes, 400 seeds of 40 steps found none; 4 run in CI.
+Its histories have no forks.
+
 **Left as it is.**
 
 - Ignore lists and bundled relations are not applied by the server, and `m.room.message` is not checked for a `body`. The docs now say so.

@@ -71,10 +71,17 @@ public final class Compression {
         return block;
     }
 
-    /** Contexts hold megabytes of native memory and have no finalizer, and each reload of a server ends a thread. */
+    /**
+     * Frees {@code context} once {@code owner} is unreachable. A context holds megabytes of native memory and has no
+     * finalizer, and each reload of a server ends a thread that has some.
+     */
+    public static void closeWithOwner(Object owner, ZstdCompressCtx context) {
+        CLEANER.register(owner, context::close);
+    }
+
     private static Contexts createContexts() {
         Contexts contexts = new Contexts(new ZstdCompressCtx(), new ZstdDecompressCtx());
-        CLEANER.register(contexts, contexts.compressor::close);
+        closeWithOwner(contexts, contexts.compressor);
         CLEANER.register(contexts, contexts.decompressor::close);
         return contexts;
     }

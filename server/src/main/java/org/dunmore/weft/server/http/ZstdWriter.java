@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
 
 /**
  * Frames independently compressed parts as one zstd frame (RFC 8878). A frame for each part would be valid too, but a
@@ -73,6 +74,10 @@ final class ZstdWriter extends BodyWriter {
 
         /** Suffices for nearly every part. */
         private final byte[] reusedFrame = new byte[160 << 10];
+
+        Compressor() {
+            Compression.closeWithOwner(this, context);
+        }
 
         /** Returns the blocks of the frame for {@code input}, with none marked as the last. */
         byte[] encodeBlocks(byte[] input, int length) {
