@@ -127,12 +127,15 @@ function isValidSynthetic({ rooms, possibleModeration }, room, { line, redaction
 /**
  * Decodes `event_index_deltas`, and reports the events that the server cannot have held.
  * @param {Context} context @param {EventTable} table
- * @param {{room: number, server: number, event_index_deltas: number[], gaps?: unknown}} line Only a timeline has `gaps`.
+ * @param {{room: number, server: number, event_index_deltas: number[], progress?: [number, number][]}} line Only a timeline has `progress`.
  * @returns {{tableIndexes: Int32Array, eventIndexes: Int32Array}} An event index is -1 for a synthetic or unknown event.
  */
-export function decodeEventList(context, table, { room, server, event_index_deltas: deltas, gaps }) {
+export function decodeEventList(context, table, { room, server, event_index_deltas: deltas, progress }) {
   const { run, report, rooms, finalReplicas } = context;
   const held = finalReplicas[room].get(server)?.held;
+  const lossMs = run.servers[server].diskLosses.at(-1)?.endMs;
+  /** The events from this offset on came from the server's last disk. */
+  const lostDiskEnd = progress && lossMs ? (progress.find(([timeMs]) => timeMs >= lossMs)?.[1] ?? Infinity) : 0;
   const tableIndexes = new Int32Array(deltas.length);
   const eventIndexes = new Int32Array(deltas.length).fill(-1);
   for (let offset = 0, tableIndex = 0; offset < deltas.length; offset++) {
@@ -146,8 +149,9 @@ export function decodeEventList(context, table, { room, server, event_index_delt
     const { id, sender } = /** @type {RoomEvent | RenderedEvent} */ (event ?? rendering.line);
     const location = { room, server, event_id: formatId(id) };
     const origin = run.serversByName.get(getServerName(String(sender)));
-    const mayBeLost = run.servers[server].diskLosses.length > 0 && origin?.diskLosses.length;
-    if (gaps && isValidSynthetic(context, room, rendering)) {
+    // Only an honest origin with its disk must have brought the event back.
+    const mayBeLost = offset < lostDiskEnd && origin && (!origin.isHonest || origin.diskLosses.length > 0);
+    if (progress && isValidSynthetic(context, room, rendering)) {
       report.addCount("synthetic_deliveries");
     } else if (event && event.room !== rooms[room]) {
       report.addViolation("unknown_event", location, "shown, but belongs to another room");

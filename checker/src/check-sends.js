@@ -1,5 +1,6 @@
 // Compares what clients sent with what the exports hold.
 import { isSentContent } from "./client-content.js";
+import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { formatId, parseEventId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
@@ -95,7 +96,7 @@ class SendChecker {
       this.#refusedSends.push(send);
     } else {
       const key = `${send.room} ${send.sender}`;
-      if (!this.#unconfirmedSends.get(key)?.push(send)) this.#unconfirmedSends.set(key, [send]);
+      appendToList(this.#unconfirmedSends, key, send);
       if (!overlapsAny(server.outages, send.sent_ms, send.completed_ms)) {
         this.#addViolation("send_failed", send, `failed while its server was running: ${send.error}`);
       }
@@ -147,7 +148,7 @@ class SendChecker {
     this.#matched[send.room][event.index] = 1;
     const confirmation = { event, sentMs: send.sent_ms, completedMs: send.completed_ms };
     const byServer = this.confirmations[send.room];
-    if (!byServer.get(send.server)?.push(confirmation)) byServer.set(send.server, [confirmation]);
+    appendToList(byServer, send.server, confirmation);
   }
 
   /** Each event of an honest server has its own send, unless the server wrote it or it is set-up. @param {Room} room */

@@ -1,5 +1,6 @@
 // Seals, redactions and ban labels, as docs/history.md defines them.
 import { getContent } from "./client-content.js";
+import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
 import { includesEvent } from "./state-graph.js";
@@ -83,7 +84,7 @@ export class PossibleModeration {
 
   /** @param {RoomEvent} target @param {RoomEvent | StateEvent} cause */
   #addRemoval(target, cause) {
-    if (!this.removals.get(target)?.push(cause)) this.removals.set(target, [cause]);
+    appendToList(this.removals, target, cause);
   }
 
   /** Whether some current state hides the event, or a lost seal did. @param {RoomEvent} event @param {Set<string>} lostStateKeys */
@@ -146,7 +147,7 @@ export class CurrentModeration {
       effective.add(redaction);
       for (const removal of haveSameServer(redaction, target) ? [] : listPowerRemovals(replica, redaction.sender)) {
         if (!removal) effective.delete(redaction);
-        else if (!redactionsByRemoval.get(removal)?.push(redaction)) redactionsByRemoval.set(removal, [redaction]);
+        else appendToList(redactionsByRemoval, removal, redaction);
       }
     }
     const late = replica.room.findOutsidePasts(

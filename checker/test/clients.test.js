@@ -3,7 +3,15 @@ import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { createSummary, renderEvent, withRunDirectory } from "./fixture.js";
-import { assertFailedChecks, createSend, createSplitRecord, CREATOR, MEMBER, MODERATOR } from "./split-record.js";
+import {
+  assertFailedChecks,
+  ATTACKER,
+  createSend,
+  createSplitRecord,
+  CREATOR,
+  MEMBER,
+  MODERATOR,
+} from "./split-record.js";
 
 /** `edit` changes the fixture. It also receives `delivered`, the timeline of server 1. */
 function testRecord(name, expectedChecks, edit) {
@@ -128,6 +136,23 @@ testRecord("a message ignores a confirmed event", ["missing_dependency"], ({ rec
 testRecord("an invented event", ["unknown_event"], ({ builder, delivered }) => {
   delivered.push(renderEvent(builder.addMessage(CREATOR, "forged")));
 });
+for (const [sender, progressMs, expectedChecks] of [
+  [ATTACKER, 7000, []],
+  [ATTACKER, 9500, ["unknown_event"]],
+  [CREATOR, 7000, ["unknown_event"]],
+]) {
+  testRecord(
+    `an event of ${sender} that was shown at ${progressMs} ms is gone after a wipe`,
+    expectedChecks,
+    (fixture) => {
+      const { record, builder, delivered } = fixture;
+      const { progress } = record.timelines[1];
+      progress[1][0] = progressMs - 1000;
+      progress.push([progressMs, delivered.push(renderEvent(builder.addMessage(sender, "lost")))]);
+      addSteps(record, 1, 8000, ["kill", "wipe_disk", "start"]);
+    },
+  );
+}
 for (const [field, value] of Object.entries({
   content: { msgtype: "m.text", body: "other" },
   sender: CREATOR,
