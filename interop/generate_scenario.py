@@ -46,6 +46,8 @@ class FaultSchedule:
         action, undo_action = self.generator.choice([("kill", "start"), ("pause", "resume")])
         servers = self.draw_servers(self.running, 3)
         self.add_server_step(action, servers)
+        if servers and action == "kill" and self.generator.random() < 0.5:
+            self.steps[-1]["power_loss"] = True
         self.running -= servers
         self.stopped[undo_action] |= servers
 
