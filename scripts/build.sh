@@ -52,7 +52,7 @@ assemble_release() {
 remove_unused_releases() {
   local release
   for release in "$PWD"/build/????????????????; do
-    if [[ $release != */$hash ]] && ! pgrep -f "$release/" >/dev/null; then
+    if [[ $release != */$hash ]] && ! grep -qsF "$release/" /proc/[0-9]*/cmdline; then
       rm -rf "$release"
     fi
   done
@@ -82,7 +82,7 @@ if [[ ! -d build/$hash ]]; then
     echo "weft: the sources need a build, and Maven (mvn) is not on PATH. Install the package maven." >&2
     exit 1
   fi
-  echo "weft: building" >&2
+  echo "weft: building, which takes a minute or two" >&2
   work_directory=$PWD/build/.work
   trap 'rm -rf "$work_directory"' EXIT
   rm -rf "$work_directory"

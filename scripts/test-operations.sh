@@ -59,9 +59,9 @@ export CURL_CA_BUNDLE=$PWD/east/https.crt
 for key_type in "rsa:2048" "ec -pkeyopt ec_paramgen_curve:P-256"; do
   read -ra arguments <<<"$key_type"
   openssl req -x509 -newkey "${arguments[@]}" -nodes -keyout east/https.key -out east/https.crt -subj /CN=east \
-    -addext subjectAltName=IP:127.0.0.1 2>/dev/null
+    -addext subjectAltName=IP:127.0.0.1
   weft server --config east/weft.toml &
-  wait_until has_all_messages east 2>/dev/null
+  wait_until has_all_messages east
   stop_jobs
 done
 unset CURL_CA_BUNDLE

@@ -28,8 +28,9 @@ list_stages() {
 # Prints why this machine cannot run a stage, or nothing.
 find_skip_reason() {
   case $1 in
-    java | format | operations) ;;
-    shell) command -v shellcheck >/dev/null || echo "shellcheck is not installed" ;;
+    java | format) ;;
+    operations) find_missing_programs curl jq openssl ;;
+    shell) find_missing_programs shellcheck ;;
     checker) find_node_problem ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
   esac
@@ -41,6 +42,14 @@ install_npm_packages() {
     directory=$(basename "$(dirname "$file")")
     [[ -n $(find_skip_reason "$directory") ]] || (cd "$directory" && npm ci --loglevel=error --no-audit >/dev/null)
   done
+}
+
+find_missing_programs() {
+  local program missing_programs=()
+  for program in "$@"; do
+    command -v "$program" >/dev/null || missing_programs+=("$program")
+  done
+  ((${#missing_programs[@]} == 0)) || echo "needs ${missing_programs[*]}"
 }
 
 # Prints why the npm packages cannot run, or nothing.
