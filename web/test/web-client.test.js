@@ -39,7 +39,7 @@ function clickButton(scope, name) {
 
 async function submitLogin(page, user, password, buttonName) {
   await page.getByLabel("User name").fill(user);
-  await page.getByLabel("Password").fill(password);
+  await page.getByLabel("Password", { exact: true }).fill(password);
   await clickButton(page, buttonName);
 }
 
@@ -288,9 +288,14 @@ test("an automatic seal is labelled, and a moderator can replace it", async () =
   await row.getByText("banned, sealed").waitFor();
 });
 
-test("logout returns to the login form", async () => {
+test("a user changes the password, logs out and logs in with the new one", async () => {
   await member.getByText("Account", { exact: true }).click();
+  await member.getByLabel("Current password").fill(PASSWORD);
+  await member.getByLabel("New password").fill("battery staple");
+  await Promise.all([member.waitForEvent("dialog"), clickButton(member, "Change password")]);
   await clickButton(member, "Log out");
-  await member.getByLabel("Password").waitFor();
+  await member.getByLabel("Password", { exact: true }).waitFor();
   assert.ok(!(await member.evaluate(() => JSON.stringify(localStorage))).includes("access_token"));
+  await submitLogin(member, "member", "battery staple", "Log in");
+  await member.getByText("Create a room").waitFor();
 });

@@ -52,6 +52,13 @@ class Application {
       await callApi("PUT", encodePath`/profile/${this.userId}/displayname`, { displayname: name });
       return false;
     });
+    addSubmitAction("change-password", async ({ current, replacement }) => {
+      await callApi("POST", "/account/password", {
+        new_password: replacement,
+        auth: { type: "m.login.password", identifier: { type: "m.id.user", user: this.userId }, password: current },
+      });
+      alert("Your password is changed, and your other devices are logged out.");
+    });
     addClickAction(getElement("log-out"), async () => {
       if (this.#outbox.messages.length > 0 && !confirm("Log out and delete your unsent messages?")) return;
       await callApi("POST", "/logout", {});

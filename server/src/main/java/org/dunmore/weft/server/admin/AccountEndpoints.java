@@ -11,7 +11,7 @@ import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 
 /** The operator's control of users and registration tokens. */
-record AccountEndpoints(Accounts accounts, RegistrationTokens tokens) {
+record AccountEndpoints(Accounts accounts, RegistrationTokens tokens, String serverName) {
     private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
 
     Response listUsers() {
@@ -20,13 +20,13 @@ record AccountEndpoints(Accounts accounts, RegistrationTokens tokens) {
 
     CompletableFuture<Response> createUser(Request request) {
         JsonFields body = JsonFields.parseBody(request);
-        return accounts.createUser(body.getString("username"), body.getString("password"))
+        return accounts.createUser(getUsername(body), body.getString("password"))
                 .thenApply(userId -> Response.json(Map.of("user_id", userId)));
     }
 
     CompletableFuture<Response> resetPassword(Request request) {
         JsonFields body = JsonFields.parseBody(request);
-        return accounts.resetPassword(body.getString("username"), body.getString("password"))
+        return accounts.resetPassword(getUsername(body), body.getString("password"))
                 .thenApply(_ -> Response.EMPTY_OBJECT);
     }
 
@@ -41,5 +41,14 @@ record AccountEndpoints(Accounts accounts, RegistrationTokens tokens) {
             throw MatrixException.notFound("no such registration token");
         }
         return Response.EMPTY_OBJECT;
+    }
+
+    /** Also accepts a user ID of this server, as the other responses give it. */
+    private String getUsername(JsonFields body) {
+        String user = body.getString("username");
+        String suffix = ":" + serverName;
+        return user.startsWith("@") && user.endsWith(suffix)
+                ? user.substring(1, user.length() - suffix.length())
+                : user;
     }
 }

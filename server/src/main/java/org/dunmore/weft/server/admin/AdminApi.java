@@ -35,7 +35,9 @@ public final class AdminApi {
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
         AccountEndpoints accounts = new AccountEndpoints(
-                context.clientApi().getAccounts(), context.clientApi().getRegistrationTokens());
+                context.clientApi().getAccounts(),
+                context.clientApi().getRegistrationTokens(),
+                context.server().serverName());
         api.addRoute("GET", "/users", _ -> accounts.listUsers());
         api.addAsyncRoute("POST", "/users", accounts::createUser);
         api.addAsyncRoute("POST", "/users/reset_password", accounts::resetPassword);

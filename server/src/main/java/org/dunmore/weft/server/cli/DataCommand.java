@@ -70,6 +70,9 @@ abstract class DataCommand implements Callable<Integer> {
         @Override
         String execute(ServerConfig config) throws IOException {
             TextFiles.requireAbsent(target);
+            if (target.toAbsolutePath().normalize().startsWith(config.dataDirectory())) {
+                throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
+            }
             Path staging = createStagingDirectory(target);
             try {
                 copyCheckpoint(config, staging);
@@ -108,7 +111,10 @@ abstract class DataCommand implements Callable<Integer> {
             if (!Database.exists(source)) {
                 throw new ConfigException(source + " is not a directory from \"weft backup\"");
             }
-            Path dataDirectory = config.dataDirectory();
+            // A symbolic link, such as to a larger disk, must keep leading to the data.
+            Path dataDirectory = Files.exists(config.dataDirectory())
+                    ? config.dataDirectory().toRealPath()
+                    : config.dataDirectory();
             FileOwnership.rejectRootUnlessOwner(dataDirectory);
             Path staging = createStagingDirectory(dataDirectory);
             try {

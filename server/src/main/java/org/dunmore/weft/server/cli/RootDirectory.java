@@ -88,6 +88,10 @@ final class RootDirectory {
                 throw new ConfigException(request.name() + " already has a certificate for another key;"
                         + " pass --replace only if this request comes from that server's operator");
             }
+            if (lastGeneration == 0 && replacing) {
+                throw new ConfigException("--replace: " + request.name()
+                        + " has no certificate; compare the name with \"weft federation list\"");
+            }
             ServerCertificate certificate = authority.issue(request.name(), request.key(), lastGeneration + 1);
             String fileName = HexFormat.of().formatHex(request.key().toBytes()) + ".crt";
             PemFiles.writeCertificate(directory.resolve(REGISTER_NAME).resolve(fileName), certificate.encoded());

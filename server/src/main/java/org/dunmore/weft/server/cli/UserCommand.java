@@ -40,15 +40,22 @@ final class UserCommand {
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
 
     @Command(name = "add", description = "Creates accounts and prints their passwords.")
-    void addUsers(
+    int addUsers(
             @Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME", arity = "1..*") List<String> usernames)
             throws IOException {
         JsonClient client = JsonClient.forAdminApi(config.loadConfig());
+        int exitStatus = 0;
         for (String username : usernames) {
             String password = choosePassword();
-            JsonNode response = client.post("/users", Map.of("username", username, "password", password));
-            printAccount(response.path("user_id").asString(), password);
+            try {
+                JsonNode response = client.post("/users", Map.of("username", username, "password", password));
+                printAccount(response.path("user_id").asString(), password);
+            } catch (ConfigException e) {
+                spec.commandLine().getErr().println("weft: cannot add \"" + username + "\": " + e.getMessage());
+                exitStatus = 1;
+            }
         }
+        return exitStatus;
     }
 
     @Command(name = "reset-password", description = "Sets a new password and logs out the user's devices.")

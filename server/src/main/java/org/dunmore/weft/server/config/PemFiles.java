@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.config;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -33,15 +34,24 @@ public final class PemFiles {
     }
 
     public static TrustRoot readTrustRoot(ServerConfig config) {
+        requireSigned(config.rootCertificateFile(), "root_certificate_file");
         return read(config.rootCertificateFile(), "root_certificate_file", CERTIFICATE, TrustRoot::fromCertificate);
     }
 
     public static ServerIdentity readIdentity(ServerConfig config, TrustRoot trustRoot) {
+        requireSigned(config.certificateFile(), "certificate_file");
         ServerCertificate certificate =
                 read(config.certificateFile(), "certificate_file", CERTIFICATE, trustRoot::verify);
         SigningKey key = read(
                 config.keyFile(), "key_file", PRIVATE_KEY, pkcs8 -> SigningKey.fromPkcs8(pkcs8, certificate.key()));
         return new ServerIdentity(certificate, key);
+    }
+
+    private static void requireSigned(Path file, String settingName) {
+        if (Files.notExists(file)) {
+            throw new ConfigException(settingName + " " + file
+                    + " does not exist; \"weft federation sign\" creates it from this server's .csr file");
+        }
     }
 
     /** Decodes the first block of {@code file} with {@code label}. An error calls the file {@code description}. */

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -21,6 +22,10 @@ public record ServerConfig(
 
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
     public static ServerConfig load(Path file) {
+        if (Files.notExists(file)) {
+            throw new ConfigException("configuration file " + file.toAbsolutePath()
+                    + " does not exist; pass --config FILE, or create it with \"weft init\"");
+        }
         String text = TextFiles.read(file, "configuration file");
         if (text.isBlank()) {
             // A failed save would otherwise start a server without seeds that listens on all addresses.

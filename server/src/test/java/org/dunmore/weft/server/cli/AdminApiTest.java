@@ -103,6 +103,16 @@ class AdminApiTest extends FederationFixture {
     }
 
     @Test
+    void acceptsLocalUserIdsAndContinuesAfterARefusedName() {
+        assertThatThrownBy(() -> runOn("north", "user", "add", "a b", "@driver:south", "@medic:north"))
+                .hasMessageContainingAll("cannot add \"a b\"", "cannot add \"@driver:south\"", "@medic:north ");
+        assertThat(runOn("north", "user", "list")).contains("@medic:north").doesNotContain("driver");
+        logIn(
+                "medic",
+                runOn("north", "user", "reset-password", "@medic:north").strip().split(" ", 2)[1]);
+    }
+
+    @Test
     void createsAndDeletesRegistrationTokens() throws Exception {
         assertThatThrownBy(() -> runOn("north", "token", "create")).hasMessageContaining("client.registration");
         federation.stopServer("north");

@@ -43,6 +43,24 @@ class DataCommandsTest extends FederationFixture {
     }
 
     @Test
+    void aRestoreKeepsASymbolicLinkToTheData() throws Exception {
+        Path link = directory.resolve("north/data");
+        assertThatThrownBy(() -> runOn("north", "backup", link.resolve("backup")))
+                .hasMessageContaining("inside data_directory");
+        Path backup = directory.resolve("backup");
+        runOn("north", "backup", backup);
+        JsonNode atBackup = getSummary("north");
+        TrainingRun.sendMessages(alice, roomId, 1);
+        federation.stopServer("north");
+        Files.createSymbolicLink(link, Files.move(link, directory.resolve("second-disk")));
+
+        runOn("north", "restore", backup);
+        assertThat(link).isSymbolicLink();
+        federation.startServer("north");
+        assertThat(getSummary("north")).isEqualTo(atBackup);
+    }
+
+    @Test
     void aDamagedBackupIsRefusedAndTheDataStays() throws Exception {
         Path backup = directory.resolve("backup");
         runOn("north", "backup", backup);

@@ -34,6 +34,21 @@ class KeyCommandsTest extends FederationFixture {
     }
 
     @Test
+    void namesTheCommandThatCreatesAMissingFile() {
+        assertThatThrownBy(() -> runOn("east", "doctor")).hasMessageContainingAll("--config", "weft init");
+        runCommand("init", "east", "--dir", directory.resolve("east"));
+        assertThatThrownBy(() -> runOn("east", "doctor")).hasMessageContaining("weft federation sign");
+    }
+
+    @Test
+    void refusesAReplacementForAMisspelledName() {
+        runCommand("key", "request", "nroth", "--output", directory.resolve("next"));
+        assertThatThrownBy(() -> runAsRoot("sign", "--replace", directory.resolve("next.csr")))
+                .hasMessageContaining("nroth has no certificate");
+        assertThat(runAsRoot("list")).doesNotContain("nroth");
+    }
+
+    @Test
     void refusesOneKeyForTwoNames() throws Exception {
         SigningKey key = SigningKey.generate();
         for (String name : List.of("east", "west")) {
