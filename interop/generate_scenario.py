@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a scenario of random faults under load, which depends on the seed alone.
 
-  generate_scenario.py SEED > random.json
+Usage: generate_scenario.py SEED > random.json
 """
 
 import json

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
@@ -36,7 +37,7 @@ final class StatusPage {
                 : renderTable(
                         List.of("Server", "Room", "Evidence"),
                         status.throttles().stream()
-                                .map(row -> renderRow(
+                                .map(row -> List.of(
                                         row.serverName(),
                                         Objects.requireNonNullElse(row.roomId(), "all"),
                                         row.evidence())));
@@ -63,13 +64,13 @@ final class StatusPage {
                                 : "",
                         renderTable(
                                 List.of("Room", "Events", "Tips", "Servers", "Lag"),
-                                rooms.map(StatusPage::renderRoomRow)),
+                                rooms.map(StatusPage::getRoomCells)),
                         throttles,
                         status.peers().size(),
                         status.peers().stream().filter(PeerRow::connected).count(),
                         renderTable(
                                 List.of("Server", "Link", "Round trip", "Site", "Addresses"),
-                                peers.map(StatusPage::renderPeerRow))));
+                                peers.map(StatusPage::getPeerCells))));
     }
 
     static Response renderRoom(Room room) {
@@ -91,7 +92,7 @@ final class StatusPage {
         }
     }
 
-    private static Html renderRoomRow(RoomRow room) {
+    private static List<?> getRoomCells(RoomRow room) {
         Html unreachable = room.unreachableServerCount() == 0
                 ? Html.EMPTY
                 : Html.format(", <span class=bad>{} unreachable</span>", room.unreachableServerCount());
@@ -102,7 +103,7 @@ final class StatusPage {
                         room.eventCount(),
                         (long) room.eventCount() + room.pendingEventCount(),
                         room.pendingEventCount());
-        return renderRow(
+        return List.of(
                 Html.format("<a href=\"/rooms/{}\"><bdi>{}</bdi></a>", room.roomId(), room.name()),
                 room.eventCount(),
                 room.tipCount(),
@@ -110,14 +111,14 @@ final class StatusPage {
                 lag);
     }
 
-    private static Html renderPeerRow(PeerRow peer) {
+    private static List<?> getPeerCells(PeerRow peer) {
         Long unreachableSince = peer.unreachableSince();
         Html link = peer.connected()
                 ? Html.format("<span class=good>connected</span>")
                 : unreachableSince == null
                         ? Html.format("not connected")
                         : Html.format("<span class=bad>unreachable since {}</span>", Html.formatTime(unreachableSince));
-        return renderRow(
+        return List.of(
                 peer.name(),
                 link,
                 peer.roundTripMs() == null ? "" : peer.roundTripMs() + " ms",
@@ -125,15 +126,20 @@ final class StatusPage {
                 peer.addresses().isEmpty() ? "none (dials out)" : String.join(", ", peer.addresses()));
     }
 
-    private static Html renderTable(List<String> headings, Stream<Html> rows) {
+    private static Html renderTable(List<String> headings, Stream<List<?>> rows) {
         return Html.format(
-                "<div class=scroll><table><tr>{}</tr>{}</table></div>",
+                "<div class=scroll><table><tr class=headings>{}</tr>{}</table></div>",
                 Html.join(headings.stream().map(heading -> Html.format("<th>{}</th>", heading))),
-                Html.join(rows));
+                Html.join(rows.map(cells -> renderRow(headings, cells))));
     }
 
-    private static Html renderRow(Object... cells) {
-        return Html.format("<tr>{}</tr>\n", Html.join(Stream.of(cells).map(cell -> Html.format("<td>{}</td>", cell))));
+    /** On a narrow screen, the style sheet shows each cell with its heading instead of in a column. */
+    private static Html renderRow(List<String> headings, List<?> cells) {
+        return Html.format(
+                "<tr>{}</tr>\n",
+                Html.join(IntStream.range(0, cells.size())
+                        .mapToObj(index -> Html.format(
+                                "<td data-heading=\"{}\">{}</td>", headings.get(index), cells.get(index)))));
     }
 
     private static Response renderPage(String title, Html body) {
