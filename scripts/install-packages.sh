@@ -10,6 +10,8 @@ REQUIREMENTS=(
   flake8:flake8
   ip:iproute2
   jq:jq
+  mkfs.ext4:e2fsprogs
+  mount:mount
   mvn:maven
   mypy:mypy
   nft:nftables
