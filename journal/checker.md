@@ -32,6 +32,30 @@ Order and gaps take one pass over the citations for each timeline: each event ca
 No ancestry queries are needed. The first window needs no special case, since only descendants of delivered events are required.
 Seals, bans and demotions need "is E in the past of X" for many X; one backward pass with a bit mask answers 32 of them.
 
+## Many hosts
+
+After `federation` (400 servers on 58 hosts) the checker took 13 minutes on one thread of host 0. Each host had recorded its own copy of
+nearly every event as its clients saw it, and all 58 copies were uploaded and parsed.
+
+| Option | Verdict |
+|---|---|
+| Remove duplicate renderings on host 0 | Rejected on paper: for `headroom` the upload alone is 72 hosts × 0.4 GB |
+| Send host 0's exports to every host | Rejected on paper: 0.8 GB for a room of 4,000,000 events, 72 times from one machine |
+| Shard the checker by room | Rejected on paper: one room has 4.0 of `headroom`'s 5.5 million events |
+| Each host exports its rooms from its own servers and checks its own record | Chosen. Only findings cross the network, and a room has an export on each host instead of one or two in all |
+
+Hosts are compared through the summary of each group's first server, whose digest commits to every event. Two checks became slightly
+narrower: certificates are compared only within a host, and another host's state events cannot mark the end of set-up.
+
+Within a host, a record of 492,051 events and 13 million deliveries took 53 s, of which 9 s were `JSON.parse` and UTF-8 decoding. Moving
+parsing and hashing to the signature workers, decoding timelines through typed arrays and a 64 MiB young generation took it to 34 s. The
+three were measured together, at load averages of about 55 and 35, so the true gain is smaller. What is left: sends 9 s (a host of a
+large run has few), state resolution 5 s, and look-ups by event ID that miss the cache.
+
+I expected the runner's compression to limit reading back. At 4,000,000 events the exports took 74 s and `/messages` 157 s, with the last
+server at 85% of its core, so I left both alone. A profiled run of that record with one export and one server's sends took 384 s at a
+load average of 55 to 85, which says nothing about time, and peaked at 4.8 GiB.
+
 ## Wrong guesses
 
 - I expected `limited: true` after a restore. The server replays the room from its create event instead, as history.md now says,
