@@ -39,14 +39,14 @@ public final class AttackBenchmark {
 
     private static void measureForks(String name, long seed, List<Attacker> attackers) {
         AttackFixture fixture = new AttackFixture(seed, FORK_SERVER_COUNT, attackers);
-        long startBytes = measureHeapBytes();
+
         fixture.startAttacks();
         long deliveryMillis = fixture.measureDelivery(60_000);
+        long retainedBytes = fixture.measureRetainedBytes();
         fixture.stopAttacksAndConverge();
-        long addedBytes = measureHeapBytes() - startBytes;
         Room room = fixture.getHonestRooms().getFirst();
         System.out.printf(
-                "%s: %d events, %d branches, %d tips, %d ms of resolution, delivery %d ms, %.1f MiB a server%n",
+                "%s: %d events, %d branches, %d tips, %d ms of resolution, delivery %d ms, %.2f MiB retained%n",
                 name,
                 room.getLength(),
                 room.getChains().getBranchCount(),
@@ -57,11 +57,6 @@ public final class AttackBenchmark {
                                 .orElseThrow()
                         / 1000,
                 deliveryMillis,
-                addedBytes / (double) FORK_SERVER_COUNT / (1 << 20));
-    }
-
-    private static long measureHeapBytes() {
-        System.gc();
-        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+                retainedBytes / (double) (1 << 20));
     }
 }

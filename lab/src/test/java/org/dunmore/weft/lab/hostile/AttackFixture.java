@@ -84,6 +84,14 @@ final class AttackFixture {
         return maxTipCount;
     }
 
+    /** Returns the most heap that an honest server's node retains now. */
+    long measureRetainedBytes() {
+        return getHonestServers().stream()
+                .mapToLong(RetainedSize::measureBytes)
+                .max()
+                .orElseThrow();
+    }
+
     /** Returns each occasion on which an honest server throttled another honest one. */
     Set<String> getThrottledHonestPeers() {
         return throttledHonestPeers;

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ForkFloodTest {
     private static final int SERVER_COUNT = 6;
     private static final long ATTACK_MILLIS = 60_000;
+    private static final long MIB = 1 << 20;
 
     /** Each import is merged before anything else runs, so only concurrent honest events are tips. */
     private static final int MAX_TIP_COUNT = SERVER_COUNT + 2;
@@ -28,7 +29,7 @@ class ForkFloodTest {
                 sentCount[0] += PackCodec.readEventCount(chunk.bytes());
             }
         });
-        runAttack(fixture);
+        assertThat(runAttack(fixture)).isLessThan(4 * MIB);
 
         int forksPerServer = RoomBudget.FREE_OWN_FORKS + RoomBudget.MAX_OWN_FORKS_PER_PACK;
         assertThat(sentCount[0]).isGreaterThan(ForkFlood.FORK_COUNT);
@@ -44,22 +45,28 @@ class ForkFloodTest {
                 1,
                 SERVER_COUNT,
                 List.of(new Attacker(1, behavior::createAttack, 2), new Attacker(2, Behavior.WITHHOLD)));
-        runAttack(fixture);
+        // The lower bound shows that the measurement reaches the branches.
+        assertThat(runAttack(fixture)).isBetween(MIB, 24 * MIB);
 
         assertThat(fixture.getHonestRooms())
                 .allSatisfy(
                         room -> assertThat(room.getChains().getBranchCount()).isGreaterThan(ForkFlood.FORK_COUNT));
     }
 
-    private static void runAttack(AttackFixture fixture) {
+    /** Returns by how much an honest server's retained heap grew at most, sampled while the attack runs. */
+    private static long runAttack(AttackFixture fixture) {
+        long startBytes = fixture.measureRetainedBytes();
         fixture.startAttacks();
         assertThat(fixture.measureDelivery(ATTACK_MILLIS / 2)).isLessThan(10_000);
+        long peakBytes = fixture.measureRetainedBytes();
         assertThat(fixture.measureHeal(200)).isLessThan(15_000);
+        peakBytes = Math.max(peakBytes, fixture.measureRetainedBytes());
         fixture.stopAttacksAndConverge();
         assertThat(fixture.getMaxTipCount()).isLessThanOrEqualTo(MAX_TIP_COUNT);
         assertThat(fixture.getThrottledHonestPeers()).isEmpty();
         // The count is in microseconds: resolution takes under a twentieth of the time.
         assertThat(fixture.getHonestRooms())
                 .allSatisfy(room -> assertThat(room.getWorkCount()).isLessThan(ATTACK_MILLIS * 1000 / 20));
+        return peakBytes - startBytes;
     }
 }
