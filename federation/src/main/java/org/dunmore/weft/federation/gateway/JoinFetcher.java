@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -54,6 +55,9 @@ public final class JoinFetcher {
 
     /** The largest pack takes 200 s at 256 kbit/s. */
     private static final long MAX_EVENT_TIMEOUT_MILLIS = 256_000;
+
+    /** The limit while a named server that refused is connected: it may have received the room or the invite since. */
+    private static final long MAX_CONTESTED_TIMEOUT_MILLIS = 32_000;
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -110,6 +114,9 @@ public final class JoinFetcher {
 
         /** The likely sources to which no connection opened, or whose connection broke. */
         private final Set<Peer> unreachedPeers = new LinkedHashSet<>();
+
+        /** The peers whose last answer was that they lack the room or may not serve it. */
+        private final Set<Peer> refusingPeers = new HashSet<>();
 
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
@@ -171,6 +178,7 @@ public final class JoinFetcher {
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
                 unreachedPeers.remove(candidates.element());
+                refusingPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (mayRetry()) {
                 unreachedPeers.forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.CONNECT));
@@ -227,6 +235,9 @@ public final class JoinFetcher {
                     if (transferBroke || !connection.isOpen()) {
                         recordUnreached(peer);
                     }
+                    if (status == Status.UNKNOWN_ROOM || status == Status.FORBIDDEN) {
+                        refusingPeers.add(peer);
+                    }
                     forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
                     handleStatus(status);
                 });
@@ -264,13 +275,22 @@ public final class JoinFetcher {
                     return;
                 }
                 long newIdleMillis = getRoomLength() > length ? 0 : idleMillis + INITIAL_EVENT_TIMEOUT_MILLIS;
+                List<Peer> alternatives = listNamedPeers()
+                        .filter(peer -> peer.isConnected() && refusingPeers.contains(peer))
+                        .toList();
+                long timeoutMillis = alternatives.isEmpty()
+                        ? eventTimeoutMillis
+                        : Math.min(eventTimeoutMillis, MAX_CONTESTED_TIMEOUT_MILLIS);
                 if (newIdleMillis == 0
-                        || (!isJoined(roomId) && !preferNamedCandidate() && newIdleMillis < eventTimeoutMillis)) {
+                        || (!isJoined(roomId) && !preferNamedCandidate() && newIdleMillis < timeoutMillis)) {
                     watchEvents(link, watchedAttempt, newIdleMillis);
                     return;
                 }
-                if (!anyForbidden && eventTimeoutMillis < MAX_EVENT_TIMEOUT_MILLIS) {
-                    eventTimeoutMillis *= 2;
+                if (!anyForbidden && context.scheduler().getNow() - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
+                    eventTimeoutMillis = Math.min(2 * eventTimeoutMillis, MAX_EVENT_TIMEOUT_MILLIS);
+                    alternatives.stream()
+                            .filter(peer -> !candidates.contains(peer))
+                            .forEach(candidates::add);
                     candidates.add(link.getPeer());
                 }
                 link.endJoinFetch(null);
@@ -283,18 +303,24 @@ public final class JoinFetcher {
          */
         private boolean preferNamedCandidate() {
             unreachedPeers.forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.CONNECT));
-            Optional<Peer> named = requireNonNull(joinsByRoom.get(roomId)).stream()
-                    .flatMap(join -> join.candidateServers.stream())
-                    .filter(name -> !name.equals(context.getServerName()))
-                    .map(peers.getDirectory()::findPeer)
-                    .filter(peer -> peer != null
-                            && (!triedPeers.contains(peer) || (unreachedPeers.contains(peer) && peer.isConnected())))
+            Optional<Peer> named = listNamedPeers()
+                    .filter(peer -> !triedPeers.contains(peer) || (unreachedPeers.contains(peer) && peer.isConnected()))
                     .findFirst();
             named.ifPresent(peer -> {
                 candidates.remove(peer);
                 candidates.addFirst(peer);
             });
             return named.isPresent();
+        }
+
+        /** Returns the other servers that this room's waiting joins name. */
+        private Stream<Peer> listNamedPeers() {
+            return requireNonNull(joinsByRoom.get(roomId)).stream()
+                    .flatMap(join -> join.candidateServers.stream())
+                    .distinct()
+                    .filter(name -> !name.equals(context.getServerName()))
+                    .map(peers.getDirectory()::findPeer)
+                    .filter(Objects::nonNull);
         }
 
         private int getRoomLength() {

@@ -1,0 +1,46 @@
+package org.dunmore.weft.lab.hostile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** Server 2 joins a room that only the hostile server 1 claims to serve at first. */
+class HostileJoinSourceTest {
+    private final AttackFixture fixture =
+            new AttackFixture(1, 4, List.of(new AttackFixture.Attacker(1, Behavior.FALSE_SUMMARY)));
+    private final Simulation simulation = fixture.simulation;
+    private final RoomId roomId = simulation.await(simulation.getUser(3).createRoom("public"));
+    private final CompletableFuture<EventId> join;
+
+    HostileJoinSourceTest() {
+        simulation.getNetwork().cut(simulation.selectServers(3), simulation.selectServers(2));
+        fixture.startAttacks();
+        simulation.runFor(10_000);
+        join = simulation.getUser(2).join(roomId, simulation.getServer(0), simulation.getServer(1));
+    }
+
+    @Test
+    void joinReturnsToANamedServerThatHasReceivedTheRoom() {
+        simulation.runFor(30_000);
+        assertThat(join).isNotDone();
+        simulation.await(simulation.getUser(0).join(roomId, simulation.getServer(3)));
+        simulation.runFor(40_000);
+
+        assertThat(join).isCompleted();
+    }
+
+    @Test
+    void sendInThatRoomIsRefusedWhileTheJoinWaits() {
+        simulation.runFor(1000);
+        CompletableFuture<EventId> send = simulation.getUser(2).sendMessage(roomId);
+        simulation.runFor(31_000);
+
+        assertThat(join).isNotDone();
+        assertThat(send).isCompletedExceptionally();
+    }
+}
