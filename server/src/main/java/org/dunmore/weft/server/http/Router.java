@@ -63,7 +63,7 @@ public final class Router {
         try {
             route = findRoute(request);
         } catch (MatrixException e) {
-            responder.accept(e.toResponse());
+            responder.accept(toResponse("routing", e));
             return;
         }
         CompletableFuture<Response> future;
@@ -72,8 +72,8 @@ public final class Router {
         } catch (RuntimeException e) {
             future = CompletableFuture.failedFuture(e);
         }
-        var _ = future.whenComplete(
-                (response, exception) -> responder.accept(exception == null ? response : toResponse(route, exception)));
+        var _ = future.whenComplete((response, exception) ->
+                responder.accept(exception == null ? response : toResponse(route.name, exception)));
     }
 
     private Route findRoute(Request request) {
@@ -120,12 +120,12 @@ public final class Router {
         }
     }
 
-    private Response toResponse(Route route, Throwable exception) {
+    private Response toResponse(String routeName, Throwable exception) {
         Throwable cause = exception instanceof CompletionException ? requireNonNull(exception.getCause()) : exception;
         if (exceptionMapper.apply(cause) instanceof MatrixException matrixException) {
             return matrixException.toResponse();
         }
-        LOG.error("{} failed", route.name, cause);
+        LOG.error("{} failed", routeName, cause);
         return new MatrixException(500, "M_UNKNOWN", "internal error; the server's log has the cause").toResponse();
     }
 
