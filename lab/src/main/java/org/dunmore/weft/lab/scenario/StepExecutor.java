@@ -341,6 +341,8 @@ final class StepExecutor {
                         replacedDisks,
                         stepStartMicros + Math.round(step.timeoutSeconds() * 1e6)));
         ConvergenceWaiter.Result result = waiter.awaitServers(isIdle);
+        context.printProgress("waited for the servers until %.3f s"
+                .formatted(convertToSeconds(result.endMicros() - started.startMicros)));
 
         long cutBytes = isCountingCutBytes ? cluster.readCutBytes() : 0;
         AwaitReport.HostFigures figures = new AwaitReport.HostFigures(
