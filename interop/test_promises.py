@@ -57,6 +57,26 @@ class PromiseTest(ClusterTestCase):
                     self.assertEqual(bool(reader.find_event(room_id, event_id)), is_public or phase in expected, phase)
                     self.assertEqual(bool(outsider.find_event(room_id, event_id)), is_public, phase)
 
+    def test_invite_declined_in_split(self):
+        inviter, invitee, _ = self.register_users("user")
+        client = SyncClient(invitee, False)
+        room_id = inviter.send_request("POST", "/createRoom", {"preset": "trusted_private_chat"})["room_id"]
+        inviter.change_membership(room_id, "invite", invitee)
+        wait_until("the invite arrives", lambda: client.sync_room(room_id).section == "invite")
+
+        self.run_cluster_command("cut", "0", "1-2")
+        invitee.leave_room(room_id)
+        self.assertEqual(client.sync_room(room_id).section, "leave")
+        self.restart_servers("1")
+        self.run_cluster_command("heal")
+        path = f"/rooms/{room_id}/state/m.room.member/{invitee.user_id}"
+        wait_until("the room has the leave", lambda: inviter.send_request("GET", path)["membership"] == "leave")
+        self.assertEqual(client.sync_room(room_id).section, "leave")
+
+        inviter.change_membership(room_id, "invite", invitee)
+        wait_until("the second invite arrives", lambda: client.sync_room(room_id).section == "invite")
+        invitee.join_room(room_id, inviter)
+
     def test_invites_across_split(self):
         inviter, invitee, withdrawn = self.register_users("user")
         room_id = inviter.send_request("POST", "/createRoom", {"preset": "private_chat"})["room_id"]

@@ -217,6 +217,11 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
+        return joinFetcher.prepareDecline(roomId, userId, candidateServers);
+    }
+
+    @Override
     public List<RemoteInvite> getInvites(String userId) {
         return inviteInbox.getInvites(userId);
     }

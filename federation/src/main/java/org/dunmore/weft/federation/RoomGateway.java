@@ -25,6 +25,12 @@ public interface RoomGateway {
      */
     CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers);
 
+    /**
+     * Like {@link #prepareJoin}, for the leave with which {@code userId} declines an invite. A decline must not make this
+     * server store a room of any size, so it fails with {@code FORBIDDEN} once the history proves long.
+     */
+    CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers);
+
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);
 

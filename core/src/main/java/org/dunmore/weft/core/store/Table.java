@@ -59,7 +59,8 @@ public enum Table {
     FILTERS(0x5C),
     ACCOUNT_DATA(0x5D),
     RECEIPTS(0x5E),
-    LATE_ARRIVALS(0x5F);
+    LATE_ARRIVALS(0x5F),
+    DECLINED_INVITES(0x68);
 
     private final int prefix;
 

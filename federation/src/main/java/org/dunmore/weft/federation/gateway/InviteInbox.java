@@ -77,7 +77,7 @@ public final class InviteInbox {
     }
 
     public void deleteInvite(String userId, RoomId roomId) {
-        if (removeStoredInvite(userId, roomId)) {
+        if (invitedUserIds.contains(userId) && removeStoredInvite(userId, roomId)) {
             listeners.forEach(listener -> listener.accept(userId));
         }
     }

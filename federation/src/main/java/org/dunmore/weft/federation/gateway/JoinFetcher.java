@@ -32,6 +32,9 @@ public final class JoinFetcher {
     private static final int MAX_CANDIDATES = 24;
     private static final int MAX_WAITING_JOINS = 4096;
 
+    /** The history that a server stores to decline an invite: about 250 KB of ordinary messages. */
+    private static final int MAX_DECLINE_EVENT_COUNT = 5000;
+
     private static final long POLL_MILLIS = 50;
 
     /** How long a join waits for gossip to name a candidate server, once a peer is connected. */
@@ -75,6 +78,15 @@ public final class JoinFetcher {
     }
 
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        return fetchHistory(roomId, userId, candidateServers, Integer.MAX_VALUE);
+    }
+
+    public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
+        return fetchHistory(roomId, userId, candidateServers, MAX_DECLINE_EVENT_COUNT);
+    }
+
+    private CompletableFuture<Void> fetchHistory(
+            RoomId roomId, String userId, List<String> candidateServers, int maxEventCount) {
         if (isJoined(roomId)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -82,7 +94,7 @@ public final class JoinFetcher {
             return CompletableFuture.failedFuture(new RemoteFailureException(
                     RemoteFailureException.Reason.UNREACHABLE, MAX_WAITING_JOINS + " joins are already waiting"));
         }
-        Join join = new Join(roomId, userId, candidateServers);
+        Join join = new Join(roomId, userId, candidateServers, maxEventCount);
         ArrayDeque<Join> joins = joinsByRoom.computeIfAbsent(roomId, _ -> new ArrayDeque<>());
         joins.add(join);
         waitingCount++;
@@ -102,6 +114,7 @@ public final class JoinFetcher {
         private final RoomId roomId;
         private final String userId;
         private final List<String> candidateServers;
+        private final int maxEventCount;
         private final long requestMillis;
 
         /** The time of the request or of the last attempt that brought events, and the room's length then. */
@@ -125,7 +138,8 @@ public final class JoinFetcher {
         private boolean anyTransferBroke;
         private int attemptNumber;
 
-        Join(RoomId roomId, String userId, List<String> candidateServers) {
+        Join(RoomId roomId, String userId, List<String> candidateServers, int maxEventCount) {
+            this.maxEventCount = maxEventCount;
             this.roomId = roomId;
             this.userId = userId;
             this.candidateServers = candidateServers;
@@ -175,6 +189,9 @@ public final class JoinFetcher {
             }
             if (isJoined(roomId)) {
                 finish(null);
+            } else if (getRoomLength() > maxEventCount) {
+                finish(new RemoteFailureException(
+                        RemoteFailureException.Reason.FORBIDDEN, roomId + " has over " + maxEventCount + " events"));
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
                 unreachedPeers.remove(candidates.element());
@@ -260,11 +277,13 @@ public final class JoinFetcher {
                 return;
             }
             long deadline = Math.max(startMillis, link.getIdleSinceMillis()) + STALL_TIMEOUT_MILLIS;
-            if (context.scheduler().getNow() >= deadline) {
+            long now = context.scheduler().getNow();
+            if (now >= deadline || getRoomLength() > maxEventCount) {
                 link.endJoinFetch(null);
             } else {
                 replicator.openReplica(roomId);
-                context.scheduler().schedule(deadline, () -> watchProgress(link, watchedAttempt, startMillis));
+                long checkMillis = maxEventCount == Integer.MAX_VALUE ? deadline : now + POLL_MILLIS;
+                context.scheduler().schedule(checkMillis, () -> watchProgress(link, watchedAttempt, startMillis));
             }
         }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,10 @@ public final class MembershipOutbox {
     private static final long ACTIVE_INTERVAL_MILLIS = 500;
     private static final long DORMANT_INTERVAL_MILLIS = 10_000;
 
+    // The stored value of an entry is empty until its invite is first sent.
+    private static final byte[] SENT_VALUE = {1};
+    private static final byte[] DELIVERED_VALUE = {0};
+
     private static final List<String> STRIPPED_TYPES = List.of(
             EventTypes.CREATE,
             EventTypes.JOIN_RULES,
@@ -64,6 +69,9 @@ public final class MembershipOutbox {
 
         /** Whether the user's server has stored the invite. The entry stays, to withdraw the invite if it is revoked. */
         boolean delivered;
+
+        /** Whether the invite was ever sent. Its receipt may have been lost. */
+        boolean sent;
 
         boolean withdrawing;
 
@@ -94,15 +102,17 @@ public final class MembershipOutbox {
         this.context = context;
         this.peers = peers;
         alarm = new Alarm(context.scheduler(), this::sendDueEntries);
-        Map<List<Integer>, Boolean> stored = new LinkedHashMap<>();
+        Map<List<Integer>, byte[]> stored = new LinkedHashMap<>();
         context.store().scanPrefix(Table.OUTBOX.createKey(), (key, value) -> {
             ByteReader reader = new ByteReader(key, 1, key.length);
-            stored.put(List.of(reader.readInt(), reader.readInt()), value.length > 0);
+            stored.put(List.of(reader.readInt(), reader.readInt()), value);
             return true;
         });
-        stored.forEach((key, delivered) ->
-                addEntry(new Entry(requireNonNull(context.rooms().findRoom(key.getFirst())), key.getLast())).delivered =
-                        delivered);
+        stored.forEach((key, value) -> {
+            Entry entry = addEntry(new Entry(requireNonNull(context.rooms().findRoom(key.getFirst())), key.getLast()));
+            entry.sent = value.length > 0;
+            entry.delivered = Arrays.equals(value, DELIVERED_VALUE);
+        });
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
     }
 
@@ -122,7 +132,7 @@ public final class MembershipOutbox {
         } else if (receipt.settled() && !entry.delivered) {
             entry.delivered = true;
             entry.backoff.reset();
-            context.store().put(entry.getKey(), new byte[1]);
+            context.store().put(entry.getKey(), DELIVERED_VALUE);
         }
     }
 
@@ -164,6 +174,10 @@ public final class MembershipOutbox {
             if (connection != null && now >= entry.backoff.getEndMillis()) {
                 entry.backoff.recordFailure(now);
                 connection.send(message);
+                if (entry.invite && !entry.sent) {
+                    entry.sent = true;
+                    context.store().put(entry.getKey(), SENT_VALUE);
+                }
             }
             alarm.wakeAfter(ACTIVE_INTERVAL_MILLIS);
         }
@@ -176,7 +190,11 @@ public final class MembershipOutbox {
         }
         boolean withdrawn =
                 current == null || current.membership() == Membership.LEAVE || current.membership() == Membership.BAN;
-        if (!entry.delivered || !withdrawn) {
+        if (entry.sent && current != null && current.membership() == Membership.INVITE) {
+            // The later invite may never be delivered, and the user's server takes a withdrawal only from this one.
+            return null;
+        }
+        if (!entry.sent || !withdrawn) {
             removeEntry(entry);
             return null;
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
@@ -140,6 +141,46 @@ class MembershipTest {
         fixture.simulation().await(fixture.getUser(2).join(fixture.roomId()));
         fixture.awaitConvergence(0, 1, 2);
         assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void declineStopsFetchingALongHistory() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 50, 0);
+        Fixture fixture = Fixture.create(simulation, 1);
+        simulation.await(fixture.getUser(0).sendMessages(fixture.roomId(), 20_000, 100));
+        fixture.setMembership(0, 1, "invite");
+
+        CompletableFuture<Void> fetch = fixture.getServer(1)
+                .getNode()
+                .prepareDecline(
+                        fixture.roomId(),
+                        fixture.getUser(1).id(),
+                        List.of(fixture.getServer(0).getName()));
+
+        assertThatThrownBy(() -> simulation.await(fetch)).cause().hasMessageContaining("has over 5000 events");
+        simulation.runFor(60_000);
+        assertThat(fixture.getServer(1).getRoom(fixture.roomId()).getLength()).isBetween(5000, 15_000);
+    }
+
+    @Test
+    void inviteIsWithdrawnAfterAnUndeliveredSecondInvite() {
+        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        Supplier<List<RoomGateway.RemoteInvite>> invites = () ->
+                fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id());
+        fixture.setMembership(0, 2, "invite");
+        fixture.simulation().runUntil(() -> !invites.get().isEmpty(), 10_000, () -> "no invite");
+        fixture.split(2);
+        fixture.awaitConvergence(0, 1);
+        fixture.setMembership(1, 2, "invite");
+        fixture.simulation().runFor(30_000);
+        fixture.setMembership(0, 2, "leave");
+        fixture.simulation().runFor(30_000);
+
+        fixture.getNetwork().heal();
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+        assertThat(invites.get()).isEmpty();
     }
 
     @Test

@@ -71,4 +71,9 @@ record UserData(
     public boolean isForgotten(String userId, Room room) {
         return memberships.isForgotten(userId, room);
     }
+
+    @Override
+    public boolean isInviteDeclined(String userId, Room room) {
+        return memberships.isInviteDeclined(userId, room);
+    }
 }

@@ -1,11 +1,13 @@
 package org.dunmore.weft.server.client;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -18,6 +20,9 @@ final class FakeGateway implements RoomGateway {
     final Map<String, Long> unreachableSince = new HashMap<>();
     CompletableFuture<Void> sendReadiness = CompletableFuture.completedFuture(null);
     CompletableFuture<Void> joinOutcome = CompletableFuture.completedFuture(null);
+    /** The real gateway hides the invites to a room that has a joined local user. */
+    boolean hidesInvites;
+
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
 
@@ -33,13 +38,26 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
+    public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
+        return prepareJoin(roomId, userId, candidateServers);
+    }
+
+    @Override
     public List<RemoteInvite> getInvites(String userId) {
-        return invitesByUser.getOrDefault(userId, List.of());
+        return hidesInvites ? List.of() : invitesByUser.getOrDefault(userId, List.of());
+    }
+
+    void addInvite(String userId, RoomId roomId, EventId eventId, EventBody invite) {
+        invitesByUser
+                .computeIfAbsent(userId, _ -> new ArrayList<>())
+                .add(new RemoteInvite(roomId, eventId, List.of(invite)));
     }
 
     @Override
     public void deleteInvite(String userId, RoomId roomId) {
-        invitesByUser.get(userId).removeIf(invite -> invite.roomId().equals(roomId));
+        invitesByUser
+                .getOrDefault(userId, new ArrayList<>())
+                .removeIf(invite -> invite.roomId().equals(roomId));
     }
 
     @Override

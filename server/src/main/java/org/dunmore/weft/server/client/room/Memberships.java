@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
@@ -10,6 +11,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -25,6 +27,7 @@ public final class Memberships {
     private final Accounts accounts;
     private final Profiles profiles;
     private final JsonTable forgottenRooms;
+    private final DeclinedInvites declinedInvites;
 
     public Memberships(ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles) {
         this.context = context;
@@ -32,6 +35,12 @@ public final class Memberships {
         this.accounts = accounts;
         this.profiles = profiles;
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
+        declinedInvites = new DeclinedInvites(context, rooms);
+    }
+
+    /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
+    public boolean isInviteDeclined(String userId, Room room) {
+        return declinedInvites.isDeclined(userId, room);
     }
 
     /** Returns whether the user has forgotten the room and has not been invited or joined since. */
@@ -72,12 +81,12 @@ public final class Memberships {
     }
 
     CompletableFuture<Void> leaveRoom(RoomId roomId, String userId, @Nullable String reason) {
-        if (hasRemoteInvite(userId, roomId)) {
+        Optional<RoomGateway.RemoteInvite> invite = findRemoteInvite(userId, roomId);
+        if (invite.isPresent()) {
+
+            declinedInvites.addDecline(userId, invite.get(), reason);
             context.gateway().deleteInvite(userId, roomId);
-            Room room = context.rooms().findRoom(roomId);
-            if (room == null || !isPresent(room.getCurrentState().getMembership(userId))) {
-                return CompletableFuture.completedFuture(null);
-            }
+            return CompletableFuture.completedFuture(null);
         }
         return rooms.prepareRoom(roomId).thenAccept(room -> {
             Membership membership = room.getCurrentState().getMembership(userId);
@@ -91,7 +100,8 @@ public final class Memberships {
         Room room = context.rooms().findRoom(roomId);
         Membership membership =
                 room == null ? Membership.NONE : room.getCurrentState().getMembership(userId);
-        if (isPresent(membership) || hasRemoteInvite(userId, roomId)) {
+        if ((room != null && isPresent(membership) && !isInviteDeclined(userId, room))
+                || findRemoteInvite(userId, roomId).isPresent()) {
             throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
         }
         if (room != null && membership != Membership.NONE) {
@@ -108,7 +118,7 @@ public final class Memberships {
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
         validateInvite(target, content);
         StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
-        if (sender.equals(target) && hasRemoteInvite(target, room.getId())) {
+        if (sender.equals(target)) {
             context.gateway().deleteInvite(target, room.getId());
         }
         return event;
@@ -133,8 +143,9 @@ public final class Memberships {
         return membership == Membership.JOIN || membership == Membership.INVITE || membership == Membership.KNOCK;
     }
 
-    private boolean hasRemoteInvite(String userId, RoomId roomId) {
+    private Optional<RoomGateway.RemoteInvite> findRemoteInvite(String userId, RoomId roomId) {
         return context.gateway().getInvites(userId).stream()
-                .anyMatch(invite -> invite.roomId().equals(roomId));
+                .filter(invite -> invite.roomId().equals(roomId))
+                .findAny();
     }
 }

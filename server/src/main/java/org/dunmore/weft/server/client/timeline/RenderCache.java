@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class RenderCache {
     static final int CHUNK_LENGTH = 256;
 
-    private static final int CACHE_BYTES = 3 << 20;
+    /** For state and history, which several clients read over minutes. */
+    static final int HISTORY_BYTES = 2 << 20;
+
+    /** For sync pages. Their events are read within milliseconds, and a larger cache would have them all promoted. */
+    static final int PAGE_BYTES = 768 << 10;
 
     /** The record, its strings and the array header. */
     private static final int EVENT_OVERHEAD_BYTES = 192;
 
-    private final SizedCache<Entry> entries = new SizedCache<>(CACHE_BYTES, Entry::byteCount);
+    private final SizedCache<Entry> entries;
 
     /** A chunk grows, and {@link SizedCache} needs the size at which it was added. */
     private record Entry(Chunk chunk, int byteCount) {}
@@ -31,6 +35,10 @@ final class RenderCache {
         Chunk(ViewDependencies dependencies) {
             this.dependencies = dependencies;
         }
+    }
+
+    RenderCache(int maxBytes) {
+        entries = new SizedCache<>(maxBytes, Entry::byteCount);
     }
 
     /** Returns the event at {@code position}, or null if timelines do not show it. */

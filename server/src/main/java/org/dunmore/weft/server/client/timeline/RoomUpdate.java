@@ -215,7 +215,9 @@ final class RoomUpdate {
 
     private void addEvent(int position) {
         StateRow.collectRows(room, position, position + 1, stateRows);
-        RenderedEvent event = reader.readEvent(position);
+        RenderedEvent event = reader.access().canSee(position)
+                ? reader.services().pageCache().getEvent(reader.view(), position)
+                : null;
         if (event != null) {
             unread = unread.addEvent(position, event.sender(), event.type(), reader.viewer());
             if (options.timeline().acceptsRoom(room.getId())

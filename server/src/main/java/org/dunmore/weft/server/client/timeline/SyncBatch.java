@@ -26,6 +26,10 @@ final class SyncBatch {
     /** Rooms that are new to the client wait for the next response once this size or time is reached. */
     private static final int WINDOW_BYTES = 2 << 20;
 
+    /** The usual size of the JSON around the events of a room, and around the rooms. */
+    private static final int ENVELOPE_BYTES = 256;
+
+    private static final int MAX_INITIAL_BUFFER_BYTES = 16 << 10;
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final Comparator<Page> BACKLOG_ORDER = Comparator.comparingInt(Page::countBacklog);
@@ -128,7 +132,11 @@ final class SyncBatch {
 
     /** {@code tokenText} is the text of {@link #getNextToken}. */
     Response toResponse(String tokenText) {
-        SyncOutput syncOutput = new SyncOutput(options.coding());
+        SyncOutput syncOutput = new SyncOutput(
+                options.coding(),
+                tokenText.length()
+                        + ENVELOPE_BYTES * (1 + joinedRooms.size())
+                        + Math.min(byteCount, MAX_INITIAL_BUFFER_BYTES));
         JsonOutput output = syncOutput.getJson().beginObject();
         output.writeString("next_batch", tokenText).writeEvents("account_data", accountData);
         output.beginObject("rooms").beginObject("join");
@@ -197,7 +205,7 @@ final class SyncBatch {
                 || (isInitial && options.includeLeave() && join != null && !isPending && !reader.isForgotten())) {
             windows.add(new Window(reader, access.getEndPosition()));
         } else {
-            if (isPending) {
+            if (isPending && !services.userData().isInviteDeclined(viewer.userId(), room)) {
                 invites.addLocalInvite(reader);
             }
             return;

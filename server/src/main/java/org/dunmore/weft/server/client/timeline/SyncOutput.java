@@ -9,11 +9,13 @@ import org.dunmore.weft.server.http.Response;
 
 /** The body of a sync response. It is compressed here only if it has a chunk whose compressed form is shared. */
 final class SyncOutput {
-    private final JsonOutput json = new JsonOutput(1024);
+    private final JsonOutput json;
     private final ContentCoding coding;
     private final List<BodyPart> parts = new ArrayList<>(0);
 
-    SyncOutput(ContentCoding coding) {
+    /** {@code byteCount} is the expected size of the JSON outside chunks. */
+    SyncOutput(ContentCoding coding, int byteCount) {
+        json = new JsonOutput(byteCount);
         this.coding = coding;
     }
 

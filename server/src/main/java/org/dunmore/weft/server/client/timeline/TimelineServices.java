@@ -15,6 +15,7 @@ record TimelineServices(
         SyncRegistry registry,
         UserDataSource userData,
         RenderCache renderCache,
+        RenderCache pageCache,
         ChunkCache chunkCache,
         PageSizes pageSizes,
         RoomSummaries summaries,

@@ -34,4 +34,7 @@ public interface UserDataSource {
     int getReadPosition(String userId, Room room);
 
     boolean isForgotten(String userId, Room room);
+
+    /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
+    boolean isInviteDeclined(String userId, Room room);
 }

@@ -75,4 +75,9 @@ final class TestUserData implements UserDataSource {
     public boolean isForgotten(String userId, Room room) {
         return false;
     }
+
+    @Override
+    public boolean isInviteDeclined(String userId, Room room) {
+        return false;
+    }
 }
