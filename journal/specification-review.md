@@ -83,6 +83,11 @@ the newer file first. The experiment made that state by truncation; no real powe
 | Sync every batch | Rejected before, for many servers on one disk (group-commit.md) |
 | Sync every batch once the memtable is 3/4 full, and exclude writes during a checkpoint (**chosen**) | Depends on when RocksDB replaces a memtable, which `StorageTest` pins. Its cost was not measured by itself |
 
+**Missed by this review,** and found by the promise audit: one changed bit in the `MANIFEST` gave an older or empty store without a
+warning, and RocksDB deleted the newer tables. A record length that points past the end of the file looks like an interrupted write.
+`ManifestCheck` now refuses a file with a complete record at or after its first error. `StorageTest` changes a bit in each byte in turn,
+and checks that truncations pass. A manifest that a file system has truncated therefore still goes unnoticed.
+
 A server still starts on a damaged log record, because it cannot tell it from a write that a power loss tore, and nobody may be there to decide.
 
 *Read:* new key files and the data directory were synced, but not their parent directories. `DurableFiles` does that; no test can observe it.
@@ -107,7 +112,8 @@ measurement above gives about 300 bytes a reply, so that limit holds to within a
 
 - A compression context takes 1.7 MiB of native memory and has no finalizer. Each reload after a failure starts a new event loop thread,
   and leaked one. A `Cleaner` now closes it; no test covers that.
-- The decoder accepted several frames and skippable frames, where docs/protocol.md has one frame (`CompressionTest`).
+- The decoder accepted several frames and skippable frames, where docs/protocol.md has one frame (`CompressionTest`). The lab's
+  compression bomb was several frames, so this fix broke `ForgeTest` on the main branch until the bomb became one frame.
 - **Wrong guess:** that it also accepts the legacy formats. This build refused a version 0.7 frame.
 - The provider resets its buffer after a failed verification, and reports a bad signature as `false` or `SignatureException`.
   `Ed25519.verify` handles both. Nothing to fix.

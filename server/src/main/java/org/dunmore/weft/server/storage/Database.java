@@ -221,13 +221,14 @@ public final class Database implements AutoCloseable {
         closeOptions();
     }
 
-    /** RocksDB would create a new CURRENT, and at the next start delete every table as obsolete. */
+    /** Without CURRENT, RocksDB would create a new one, and at the next start delete every table as obsolete. */
     private static void requireCompleteOrNew(Path directory) throws IOException {
-        if (!exists(directory)
-                && DataDirectories.listEntries(directory).stream()
-                        .anyMatch(file -> DATA_FILE_NAME
-                                .matcher(String.valueOf(file.getFileName()))
-                                .matches())) {
+        if (exists(directory)) {
+            ManifestCheck.requireIntact(directory);
+        } else if (DataDirectories.listEntries(directory).stream()
+                .anyMatch(file -> DATA_FILE_NAME
+                        .matcher(String.valueOf(file.getFileName()))
+                        .matches())) {
             throw new ConfigException("data_directory " + directory
                     + " holds data but lacks the file CURRENT; restore a backup, or move the directory away");
         }

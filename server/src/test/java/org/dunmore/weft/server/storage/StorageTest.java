@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.storage.Database.Write;
 import org.dunmore.weft.server.transport.Sockets;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,49 @@ class StorageTest {
         try (Database database = new Database(directory)) {
             assertThat(database.get(KEY)).isEqualTo(KEY);
         }
+    }
+
+    @Test
+    void damagedManifestIsRefusedAndDestroysNoData() throws Exception {
+        Path manifest = createManifest(3);
+        byte[] content = Files.readAllBytes(manifest);
+        for (int offset = 0; offset < content.length; offset++) {
+            byte[] damaged = content.clone();
+            damaged[offset] ^= 0x10;
+            Files.write(manifest, damaged);
+            assertThatThrownBy(() -> new Database(directory).close(), "offset %d", offset)
+                    .isInstanceOfAny(ConfigException.class, StorageException.class);
+        }
+        Files.write(manifest, content);
+        try (Database database = new Database(directory)) {
+            assertThat(database.get(createLongKey(0))).isEqualTo(KEY);
+        }
+    }
+
+    @Test
+    void interruptedWriteToTheManifestIsNotDamage() throws Exception {
+        byte[] content = Files.readAllBytes(createManifest(120));
+        assertThat(content.length).isGreaterThan(32 << 10);
+        for (int length = 0; length <= content.length; length += length < 1000 ? 1 : 13) {
+            assertThat(ManifestCheck.isDamaged(Arrays.copyOf(content, length)))
+                    .as("length %d", length)
+                    .isFalse();
+        }
+    }
+
+    /** Each checkpoint flushes a table, which adds a record with its first and last key to the manifest. */
+    private Path createManifest(int tableCount) throws IOException {
+        try (Database database = new Database(directory)) {
+            for (int index = 0; index < tableCount; index++) {
+                database.writeBatch(List.of(new Write(createLongKey(index), KEY)), false);
+                database.createCheckpoint();
+            }
+        }
+        return directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+    }
+
+    private static byte[] createLongKey(int index) {
+        return Arrays.copyOf(Table.TAIL_ROWS.createKey(index), 60);
     }
 
     private List<Path> listFiles(String suffix) throws IOException {

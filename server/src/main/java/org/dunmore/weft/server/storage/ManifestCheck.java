@@ -1,0 +1,72 @@
+package org.dunmore.weft.server.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.dunmore.weft.server.config.ConfigException;
+
+/**
+ * Finds damage in the MANIFEST file that RocksDB would take for an interrupted write, such as a wrong record length.
+ * RocksDB would then ignore the later records, and delete the tables that they name.
+ *
+ * <p>The file has RocksDB's log format: blocks of records, each with a checksum, a length, a type and a payload.
+ */
+final class ManifestCheck {
+    private static final int BLOCK_BYTES = 32 << 10;
+    private static final int LENGTH_OFFSET = 4;
+    private static final int TYPE_OFFSET = 6;
+    private static final int HEADER_BYTES = 7;
+    private static final int CHECKSUM_ROTATION = 15;
+    private static final int CHECKSUM_ADDEND = 0xA282EAD8;
+
+    private final ByteBuffer file;
+
+    private ManifestCheck(byte[] content) {
+        file = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Throws {@link ConfigException} if the manifest of the database in {@code directory} is damaged. */
+    static void requireIntact(Path directory) throws IOException {
+        Path manifest =
+                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+        if (isDamaged(Files.readAllBytes(manifest))) {
+            throw new ConfigException(manifest + " is damaged; restore a backup, or move data_directory away");
+        }
+    }
+
+    /** An interrupted write leaves an incomplete last record. Damage leaves a complete record at or after the error. */
+    static boolean isDamaged(byte[] content) {
+        ManifestCheck check = new ManifestCheck(content);
+        int errorOffset = check.skipValidRecords();
+        return check.matchesChecksum(errorOffset, content.length - errorOffset - HEADER_BYTES)
+                || IntStream.range(errorOffset, content.length).anyMatch(check::isValidRecord);
+    }
+
+    private int skipValidRecords() {
+        int offset = 0;
+        while (isValidRecord(offset)) {
+            offset += HEADER_BYTES + file.getChar(offset + LENGTH_OFFSET);
+            int remainingBlockBytes = BLOCK_BYTES - offset % BLOCK_BYTES;
+            offset += remainingBlockBytes < HEADER_BYTES ? remainingBlockBytes : 0;
+        }
+        return offset;
+    }
+
+    private boolean isValidRecord(int offset) {
+        return offset + HEADER_BYTES <= file.limit() && matchesChecksum(offset, file.getChar(offset + LENGTH_OFFSET));
+    }
+
+    private boolean matchesChecksum(int offset, int payloadBytes) {
+        if (payloadBytes < 0 || offset + HEADER_BYTES + payloadBytes > file.limit()) {
+            return false;
+        }
+        CRC32C checksum = new CRC32C();
+        checksum.update(file.array(), offset + TYPE_OFFSET, 1 + payloadBytes);
+        return file.getInt(offset)
+                == Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION) + CHECKSUM_ADDEND;
+    }
+}
