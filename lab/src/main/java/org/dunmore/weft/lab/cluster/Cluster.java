@@ -257,8 +257,7 @@ public final class Cluster implements AutoCloseable {
         started.forEach(state.processes::remove);
         for (int index : filterLocal(indexes)) {
             if (state.poweredOff.contains(index)) {
-                files.getLoopDisk(index).unmountFileSystem();
-                files.getLoopDisk(index).mountFileSystem();
+                files.getLoopDisk(index).recoverFileSystem();
             }
         }
         saveState();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.dunmore.weft.lab.network.Commands;
 import org.dunmore.weft.lab.network.Libc;
 
@@ -38,8 +39,19 @@ record LoopDisk(Path imageFile, Path mountDirectory) {
         }
     }
 
-    /** Mounts the image, which replays the journal after a shutdown. */
-    void mountFileSystem() throws IOException {
+    /**
+     * Replays the journal after a shutdown. Mounts a copy of the image, because a mount namespace that another program
+     * created in the meantime keeps the shut-down file system alive, and the kernel would reuse it.
+     */
+    void recoverFileSystem() throws IOException {
+        unmountFileSystem();
+        Path copy = imageFile.resolveSibling(imageFile.getFileName() + ".new");
+        Commands.runCommand("cp", "--sparse=always", imageFile.toString(), copy.toString());
+        Files.move(copy, imageFile, StandardCopyOption.ATOMIC_MOVE);
+        mountFileSystem();
+    }
+
+    private void mountFileSystem() throws IOException {
         Commands.runCommand("mount", "-o", "loop", imageFile.toString(), mountDirectory.toString());
     }
 

@@ -28,6 +28,8 @@ class ClusterSpecTest {
         assertThat(IntStream.range(0, 7).map(spec::getHostIndexOf)).containsExactly(0, 0, 0, 1, 1, 2, 2);
         spec.hostIndex = 1;
         assertThat(spec.listLocalIndexes()).containsExactly(3, 4);
+        spec.hasDedicatedCoordinator = true;
+        assertThat(IntStream.range(0, 7).map(spec::getHostIndexOf)).containsExactly(1, 1, 1, 1, 2, 2, 2);
     }
 
     @Test

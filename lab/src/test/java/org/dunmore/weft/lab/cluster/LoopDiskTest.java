@@ -24,9 +24,15 @@ class LoopDiskTest {
             }
             Files.writeString(file, " unsynced", StandardOpenOption.APPEND);
 
-            disk.shutDownFileSystem();
-            disk.unmountFileSystem();
-            disk.mountFileSystem();
+            // The second mount namespace keeps the shut-down file system alive.
+            Process process = new ProcessBuilder("unshare", "--mount", "sh", "-c", "echo; exec cat").start();
+            try {
+                assertThat(process.getInputStream().read()).isEqualTo('\n');
+                disk.shutDownFileSystem();
+                disk.recoverFileSystem();
+            } finally {
+                process.destroy();
+            }
 
             assertThat(file).hasContent("synced");
         } finally {

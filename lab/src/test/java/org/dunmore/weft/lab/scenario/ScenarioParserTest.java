@@ -25,7 +25,7 @@ class ScenarioParserTest {
              "hostile": [{"server": 1, "behavior": "forge"}], "clock_skew_s": {"2": -60},
              "steps": [{"do": "cut", "groups": ["0", "1,3"], "one_way": true}, {"do": "block", "pairs": [["0", "2-3"]]},
                        {"do": "fill", "room": "r", "servers": "0", "events": 5}, {"do": "heal"},
-                       {"do": "kill", "servers": "2"}, {"do": "wipe_disk", "servers": "2"}]}""";
+                       {"do": "kill", "servers": "2", "power_loss": true}, {"do": "wipe_disk", "servers": "2"}]}""";
 
     @Test
     void readsStepsAndDefaults() {
@@ -36,8 +36,9 @@ class ScenarioParserTest {
                         new Step.Block(List.of(List.of(Set.of(0), Set.of(2, 3)))),
                         new Step.Fill("r", Set.of(0), 5, 2000),
                         new Step.Heal(),
-                        new Step.ServerFault(Step.Action.KILL, Set.of(2), false),
+                        new Step.ServerFault(Step.Action.KILL, Set.of(2), true),
                         new Step.ServerFault(Step.Action.WIPE_DISK, Set.of(2), false));
+        assertThat(scenario.cluster().powerLossServers).containsExactly(2);
         assertThat(scenario.cluster().labelSites).isTrue();
         assertThat(scenario.cluster().clockSkewSeconds).isEqualTo(Map.of(2, -60L));
         assertThat(scenario.cluster().links).containsExactly(new Link("a", "b", 600, 2, 0.1));
@@ -62,7 +63,8 @@ class ScenarioParserTest {
             "heal"           | "heal", "after": 1  | field 'steps[3].after' is unknown
             "heal"           | "mend"              | field 'steps[3].do'
             "wipe_disk"      | "restore_disk"      | field 'steps[5].servers'
-            "kill"           | "pause"             | field 'steps[5].servers'
+            "kill"           | "pause"             | field 'steps[4].power_loss' is unknown
+            "2", "power_loss" | "3", "power_loss"  | field 'steps[5].servers'
             """)
     void errorNamesTheField(String original, String replacement, String expectedMessage) {
         assertThatThrownBy(() -> ScenarioParser.parseScenario(SCENARIO.replace(original, replacement)))
