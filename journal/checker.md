@@ -72,5 +72,5 @@ events, 1,116 labels) and `heal-pair` (77,230 labels). No scenario sent redactio
 for one `smoke` run at 15% state changes: the two agreed on 89 redacted events, 209 void events and 77 synthetic deliveries.
 A `hostile` run did not converge, so only its verdicts and timelines were compared (1,435 forks, 38 inert events).
 
-Five bugs planted in the resolver (no conflicted subgraph, no auth difference, no auth chain in step 1, no mainline depth,
+Five bugs injected in the resolver (no conflicted subgraph, no auth difference, no auth chain in step 1, no mainline depth,
 reversed power order) each failed `test/state.test.js`.

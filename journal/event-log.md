@@ -21,7 +21,7 @@ Serving a gap that had arrived live meant 200,000 iterator steps: `loadSegment` 
 segment's pieces use keys that the next segment overwrites. I rejected deleting the pieces, because a scan pays for tombstones
 as for values.
 
-**Packs are not stored as received.** The design suggested it. A server needs each event's ID, branch and frontier by position, and
+**Packs are not stored as received.** The starting design suggested it. A server needs each event's ID, branch and frontier by position, and
 must serve any suffix of any chain, so a stored pack would need a second structure beside it and a decode for each look-up. Rows cost
 about 0.6 µs an event to compress (5.6% of the ingest benchmark). Received packs are kept in a small cache for relaying. Storing packs
 was not built, so this is an argument and not a measurement.
@@ -50,11 +50,11 @@ removal without revealing later events. The removal's writer always can, and off
 
 ## Flow control
 
-The design asked for credit. I used TCP's own window instead: the receiver stops reading at 1 MiB of queued packs, and the sender keeps a
+The starting design asked for credit. I used TCP's own window instead: the receiver stops reading at 1 MiB of queued packs, and the sender keeps a
 quarter of a second of data unsent. Credit alone would not do, since a window that fills a 600 ms satellite is a minute of a 256 kbit/s link,
 with live events behind it; so the socket's back-pressure was needed anyway, and credit would have been a second mechanism for the same job.
 
 ## Missing parents
 
-The design has a buffer for events with unknown parents. A tree edge is causally ordered, so an honest peer never sends one, except after a wrong
+The starting design has a buffer for events with unknown parents. A tree edge is causally ordered, so an honest peer never sends one, except after a wrong
 assumption about a fork. The buffer's size is therefore zero: the pack is dropped and heads are exchanged.

@@ -8,7 +8,7 @@ no netem.
 
 ## One namespace, one loopback address a server
 
-A namespace for each server needs 400 veth pairs and a neighbour table beyond Linux's default limits. It was not built. One
+A namespace for each server needs 400 veth pairs and a neighbor table beyond Linux's default limits. It was not built. One
 namespace with an address for each server needs only address sets in nftables, and moved 100 MB in 205 ms within a site.
 
 Clients enter through one veth pair. Its addresses are in 127.77.0.0/16, through `route_localnet` and a route in the `local`
@@ -46,7 +46,7 @@ Servers of a host share one address, and a connection's source port says nothing
 
 | Option | Verdict |
 |---|---|
-| Match the socket's owner | Not enough: the accepting host cannot tell which remote server dialled |
+| Match the socket's owner | Not enough: the accepting host cannot tell which remote server dialed |
 | `IP_LOCAL_PORT_RANGE` | Needs a server setting that no operator would use, or a preloaded C library |
 | A namespace for each server, with port forwarding | Needs forwarding switched on in the host |
 | A group ID for each server, and source NAT into a port range | Built: one table, and no change to the server |

@@ -53,12 +53,12 @@ of hostile servers.
 - **A join that names no honest source** may wait, because a hostile source of garbage looks like a slow link.
 - **An accusation of withholding** counts as false only if the accused regards the accuser as joined. Otherwise it does withhold, rightly.
 
-## Planted bugs
+## Injected bugs
 
-Each was planted alone in a copy and run on seeds 1 to 1,000. The first round, at dba362f, missed five, so I added the checks of rights and
-accusations and the final restarts, and ran those five again at ef68300. Seed 696 fails there without any planted bug, and is not counted.
+Each was injected alone in a copy and run on seeds 1 to 1,000. The first round, at dba362f, missed five, so I added the checks of rights and
+accusations and the final restarts, and ran those five again at ef68300. Seed 696 fails there without any injected bug, and is not counted.
 
-| Planted bug | First failing seed | Failures in 1,000 | Caught by |
+| Injected bug | First failing seed | Failures in 1,000 | Caught by |
 |---|---|---|---|
 | Own events are sent before the sync | 1 | 937 | P1 |
 | Authorization against the current state | 2 | 931 | P6 |

@@ -79,7 +79,7 @@ At load 21. *Resolve* is one resolution of the two sides; the first run is partl
 In a fresh JVM with an in-memory store, `15,16,1` (about 64,000 state events) loads in 171–221 ms. Its first current state takes
 288–371 ms more, with 16,450 point reads. RocksDB will add to that.
 
-The property test ran 1,500 seeds against the reference without a difference. Five planted bugs (no subgraph, no removal from auth
+The property test ran 1,500 seeds against the reference without a difference. Five injected bugs (no subgraph, no removal from auth
 chains, no mainline, a missed restriction, no eviction on rollback) failed 17 to 104 of its 150 default seeds.
 
 ## What remains

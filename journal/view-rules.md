@@ -63,7 +63,7 @@ Chosen: the receipt lists the server's tips. Holding them proves that a seal voi
 count only time on an open connection. The seal names the ignored event and spares its descendants, so nothing has to be lifted.
 
 In the simulator an attacker is sealed within 15 s if it confirms, 85 s if it is silent and 630 s if it lies (`BackdateAfterBanTest`; these are the bounds
-of the test). The price is that a liar has ten minutes or more, as it had before with a false backlog.
+of the test). The price is that a dishonest server has ten minutes or more, as it had before with a false backlog.
 
 The redaction index kept only the first redaction of a sender, target, branch and power. A seal can now void the first and spare a later one, so the key has
 the state frontier instead of the power.

@@ -5,7 +5,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Searches in the chain of member events that replaced one another. */
-final class Memberships {
+public final class Memberships {
     private Memberships() {}
 
     /** Returns the event that ended the user's latest join; null if the user is joined or never was. */
@@ -21,7 +21,7 @@ final class Memberships {
     }
 
     /** Returns the first of the consecutive joins that end with {@code joinEvent}. The others change the profile. */
-    static StateEvent findFirstJoin(StateEvent joinEvent) {
+    public static StateEvent findFirstJoin(StateEvent joinEvent) {
         StateEvent first = joinEvent;
         for (StateEvent event = joinEvent;
                 event != null && event.membership() == Membership.JOIN;

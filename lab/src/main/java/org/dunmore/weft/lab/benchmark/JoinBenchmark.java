@@ -74,12 +74,12 @@ public final class JoinBenchmark {
     /** Returns the ID of the last message on each connection. */
     private static List<String> sendMessages(List<MatrixClient> writers, String roomId, int messageCount) {
         TextGenerator text = new TextGenerator(new Traffic(1, 1, 55, 450, Traffic.Text.ENGLISH, 0, 0));
-        int laneCount = writers.size() * CONNECTION_COUNT;
-        return Tasks.mapItems(IntStream.range(0, laneCount).boxed().toList(), laneCount, lane -> {
-            RandomGenerator random = new SplittableRandom(lane);
+        int connectionCount = writers.size() * CONNECTION_COUNT;
+        return Tasks.mapItems(IntStream.range(0, connectionCount).boxed().toList(), connectionCount, connection -> {
+            RandomGenerator random = new SplittableRandom(connection);
             String eventId = "";
-            for (int number = lane; number < messageCount; number += laneCount) {
-                eventId = writers.get(lane % writers.size())
+            for (int number = connection; number < messageCount; number += connectionCount) {
+                eventId = writers.get(connection % writers.size())
                         .sendMessage(roomId, "t" + number, MatrixClient.createTextContent(text.generateBody(random)))
                         .join();
             }

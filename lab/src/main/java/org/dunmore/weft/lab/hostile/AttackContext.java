@@ -19,7 +19,6 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class AttackContext {
     final Room room;
     final ServerIdentity identity;
-    final TimeSource time;
+
     final RandomGenerator random;
     private final RoomRegistry rooms;
     private final EventCodec codec = new EventCodec();
@@ -39,11 +38,11 @@ final class AttackContext {
     /** A user of the signer's server who has written in the room. */
     final String userId;
 
-    AttackContext(RoomRegistry rooms, Room room, ServerIdentity identity, TimeSource time, RandomGenerator random) {
+    AttackContext(RoomRegistry rooms, Room room, ServerIdentity identity, RandomGenerator random) {
         this.rooms = rooms;
         this.room = room;
         this.identity = identity;
-        this.time = time;
+
         this.random = random;
         StoredEvent event = room.getEvent(getOwnOrigin().getLatestBranch().getHeadPosition());
         baseEvent = room.rebuildEvent(event);

@@ -52,7 +52,7 @@ final class BackdateAfterBan implements Attack {
             return;
         }
         if (branchEnd == null) {
-            findPunishedUser();
+            findModeratedUser();
         } else if (events.size() < MAX_EVENT_COUNT) {
             branchEnd = context.createSuccessor(branchEnd, nextParents, createNextBody(branchEnd.sequence()));
             nextParents = List.of();
@@ -78,7 +78,7 @@ final class BackdateAfterBan implements Attack {
                 || (branchEnd != null && (message instanceof PackChunk || message instanceof Announce)));
     }
 
-    private void findPunishedUser() {
+    private void findModeratedUser() {
         RoomState state = context.room.getCurrentState();
         StateEvent levels = state.get(EventTypes.POWER_LEVELS, "");
         state.forEach(member -> {

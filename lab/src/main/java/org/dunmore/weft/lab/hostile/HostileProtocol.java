@@ -212,7 +212,7 @@ public final class HostileProtocol implements Protocol {
         }
         if (active == null) {
             active = new ActiveAttack(
-                    attackFactory.apply(new AttackContext(node.getRooms(), room, signer, time, random)), room);
+                    attackFactory.apply(new AttackContext(node.getRooms(), room, signer, random)), room);
         }
         if (tickCount++ % TICKS_PER_CONNECT == 0) {
             connectToMembers(room);

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 /** Sends events through the client API, retries messages, and records each outcome. Thread-safe. */
 public final class EventSender {
     private static final long RETRY_WINDOW_MICROS = 10_000_000;
-    private static final int RETRY_DELAY_MS = 250;
+    private static final int RETRY_DELAY_MILLIS = 250;
     private static final int FORBIDDEN = 403;
 
     public enum Outcome {
@@ -137,7 +137,9 @@ public final class EventSender {
         void handleFailure(Throwable failure, MatrixClient client) {
             boolean isForbidden = HttpStatusException.getStatus(failure) == FORBIDDEN;
             if (!isForbidden && request.stateKey == null && clock.getMicros() - sentMicros < RETRY_WINDOW_MICROS) {
-                client.endpoint().getEventLoop().schedule(this::startAttempt, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
+                client.endpoint()
+                        .getEventLoop()
+                        .schedule(this::startAttempt, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
             } else {
                 Outcome outcome = isForbidden && attemptCount == 1 ? Outcome.REFUSED : Outcome.UNCONFIRMED;
                 recordOutcome(outcome, "error", String.valueOf(failure.getMessage()));

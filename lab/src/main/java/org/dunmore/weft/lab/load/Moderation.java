@@ -93,8 +93,7 @@ public final class Moderation {
                     .put(accounts.getUserId(target), ASSIGNED_LEVELS[random.nextInt(ASSIGNED_LEVELS.length)]);
             return new Change(POWER_LEVELS, "", levels);
         }
-        // "leave" kicks a joined target and unbans a banned one, so about a quarter of the targets are banned at a
-        // time.
+        // "leave" kicks a joined target and unbans a banned one, so about a quarter of the targets are banned.
         boolean isBan = !readMembership(room, actor, target).equals("ban") && random.nextInt(3) == 0;
         return createMembership(target, isBan ? "ban" : "leave");
     }

@@ -14,7 +14,7 @@ import org.dunmore.weft.core.event.EventId;
 
 /** What one server's observer has received through {@code /sync}. Thread-safe. */
 public final class Observer {
-    private static final long PROGRESS_INTERVAL_MS = 1000;
+    private static final long PROGRESS_INTERVAL_MILLIS = 1000;
 
     private static final class Timeline {
         final IntArrayList eventIndexes = new IntArrayList();
@@ -37,14 +37,14 @@ public final class Observer {
         this.table = table;
     }
 
-    synchronized void appendTimeline(int room, SyncResponse.Timeline page, boolean isInitial, long timeMs) {
+    synchronized void appendTimeline(int room, SyncResponse.Timeline page, boolean isInitial, long timeMillis) {
         Timeline timeline = getTimeline(room);
         if (isInitial || page.limited()) {
             timeline.gaps.add(Map.of(
                     "offset",
                     timeline.eventIndexes.size(),
                     "time_ms",
-                    timeMs,
+                    timeMillis,
                     "reason",
                     isInitial ? "initial" : "limited"));
             timeline.isContinuous &= isInitial;
@@ -54,8 +54,8 @@ public final class Observer {
             receivedIndexes.set(event.firstIndex());
         }
         if (timeline.progress.isEmpty()
-                || timeline.progress.getLast()[0] / PROGRESS_INTERVAL_MS < timeMs / PROGRESS_INTERVAL_MS) {
-            timeline.progress.add(new long[] {timeMs, timeline.eventIndexes.size()});
+                || timeline.progress.getLast()[0] / PROGRESS_INTERVAL_MILLIS < timeMillis / PROGRESS_INTERVAL_MILLIS) {
+            timeline.progress.add(new long[] {timeMillis, timeline.eventIndexes.size()});
         }
     }
 

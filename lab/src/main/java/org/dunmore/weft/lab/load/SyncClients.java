@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a long-polling {@code /sync} open for some users of each honest server on this host. */
 public final class SyncClients implements AutoCloseable {
-    private static final int LONG_POLL_MS = 30_000;
-    private static final int RETRY_DELAY_MS = 200;
+    private static final int LONG_POLL_MILLIS = 30_000;
+    private static final int RETRY_DELAY_MILLIS = 200;
 
     /** Bounds what reading a large gap takes from servers on the same host. */
     private static final int CORES_PER_THREAD = 4;
@@ -32,7 +32,7 @@ public final class SyncClients implements AutoCloseable {
     private final Map<Integer, Observer> observers = new TreeMap<>();
     private final Set<String> errors = ConcurrentHashMap.newKeySet();
     private int clientCount;
-    private volatile int pollDelayMs;
+    private volatile int pollDelayMillis;
 
     public SyncClients(Accounts accounts, EventTable table, LatencyRecorder latencies, RunClock clock) {
         this.accounts = accounts;
@@ -61,8 +61,8 @@ public final class SyncClients implements AutoCloseable {
     }
 
     /** Sets the delay between a response and the client's next request. It adds to delivery latency. */
-    public void setPollDelayMs(int pollDelayMs) {
-        this.pollDelayMs = pollDelayMs;
+    public void setPollDelayMs(int pollDelayMillis) {
+        this.pollDelayMillis = pollDelayMillis;
     }
 
     public int getClientCount() {
@@ -112,18 +112,18 @@ public final class SyncClients implements AutoCloseable {
                 accessToken = client.accessToken();
                 since = null;
             }
-            client.withEndpoint(endpoint).syncEvents(since, LONG_POLL_MS).whenComplete((json, failure) -> {
+            client.withEndpoint(endpoint).syncEvents(since, LONG_POLL_MILLIS).whenComplete((json, failure) -> {
                 if (failure == null) {
                     handleResponse(json);
                 } else if (!initialSync.completeExceptionally(failure)) {
-                    scheduleRequest(RETRY_DELAY_MS);
+                    scheduleRequest(RETRY_DELAY_MILLIS);
                 }
             });
         }
 
-        void scheduleRequest(int delayMs) {
+        void scheduleRequest(int delayMillis) {
             if (!eventLoops.isShuttingDown()) {
-                endpoint.getEventLoop().schedule(this::requestEvents, delayMs, TimeUnit.MILLISECONDS);
+                endpoint.getEventLoop().schedule(this::requestEvents, delayMillis, TimeUnit.MILLISECONDS);
             }
         }
 
@@ -139,7 +139,7 @@ public final class SyncClients implements AutoCloseable {
                 return;
             }
             initialSync.complete(null);
-            scheduleRequest(pollDelayMs);
+            scheduleRequest(pollDelayMillis);
         }
 
         void recordTimeline(SyncResponse.Timeline timeline, long nowMicros) {

@@ -114,8 +114,8 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
     }
 
     /** Long-polls {@code /sync}. A null {@code since} requests an initial sync. */
-    public CompletableFuture<byte[]> syncEvents(@Nullable String since, int timeoutMs) {
-        return getBytes(since == null ? "/sync" : "/sync?timeout=" + timeoutMs + "&since=" + encodeSegment(since));
+    public CompletableFuture<byte[]> syncEvents(@Nullable String since, int timeoutMillis) {
+        return getBytes(since == null ? "/sync" : "/sync?timeout=" + timeoutMillis + "&since=" + encodeSegment(since));
     }
 
     public static String encodeSegment(String text) {

@@ -75,7 +75,7 @@ public final class MultiHostNetwork implements Network {
                 .map(index -> "meta skgid %d tcp dport %s snat to %s:%s\n"
                         .formatted(FIRST_GROUP_ID + index, FEDERATION_PORTS, getHost(index), formatSourcePorts(index)))
                 .collect(Collectors.joining());
-        String countDialler = "ct reply proto-src " + FEDERATION_PORTS + " counter name ct reply proto-dst "
+        String countDialer = "ct reply proto-src " + FEDERATION_PORTS + " counter name ct reply proto-dst "
                 + FirewallTable.formatCounterMap(indexes, this::formatSourcePorts);
         String countAcceptor = "counter name ct reply proto-src "
                 + FirewallTable.formatCounterMap(indexes, this::formatFederationPort);
@@ -90,7 +90,7 @@ public final class MultiHostNetwork implements Network {
                 ip saddr %2$s meta l4proto tcp ct direction original %3$s
                 ip saddr %2$s meta l4proto tcp ct direction reply %4$s
                 }
-                """.formatted(translations, hostAddresses.get(hostIndex), countDialler, countAcceptor);
+                """.formatted(translations, hostAddresses.get(hostIndex), countDialer, countAcceptor);
     }
 
     private String getHost(int serverIndex) {
@@ -138,17 +138,17 @@ public final class MultiHostNetwork implements Network {
                         flow -> Stream.of(buildMatch("original", flow), buildMatch("reply", flow.reverse())))));
     }
 
-    /** Matches the packets in {@code direction} of connections that the sources of {@code dialled} opened. */
-    private String buildMatch(String direction, Flow dialled) {
+    /** Matches the packets in {@code direction} of connections that the sources of {@code dialed} opened. */
+    private String buildMatch(String direction, Flow dialed) {
         return ("ip daddr %s meta l4proto tcp ct direction %s ct reply ip daddr . ct reply proto-dst %s"
                         + " ct reply ip saddr . ct reply proto-src %s")
                 .formatted(
                         hostAddresses.get(hostIndex),
                         direction,
                         FirewallTable.formatSet(
-                                dialled.sources(), index -> getHost(index) + " . " + formatSourcePorts(index)),
+                                dialed.sources(), index -> getHost(index) + " . " + formatSourcePorts(index)),
                         FirewallTable.formatSet(
-                                dialled.destinations(), index -> getHost(index) + " . " + formatFederationPort(index)));
+                                dialed.destinations(), index -> getHost(index) + " . " + formatFederationPort(index)));
     }
 
     @Override

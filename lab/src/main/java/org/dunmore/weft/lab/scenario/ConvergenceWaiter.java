@@ -33,7 +33,8 @@ final class ConvergenceWaiter {
      * @param smallRoomsEndMicros the same for the rooms of classes that no step fills
      * @param problem empty unless the deadline passed
      */
-    record ServerResult(int server, long endMicros, long smallRoomsEndMicros, boolean hadToWait, String problem) {}
+    record ServerResult(
+            int server, long endMicros, long smallRoomsEndMicros, boolean hadMissingEvent, String problem) {}
 
     /** @param problems empty unless the deadline passed */
     record Result(
@@ -101,7 +102,9 @@ final class ConvergenceWaiter {
             return new Result(
                     context.hosts().awaitBarrier(), result.smallRoomsEndMicros, result.serverEndMicros, problems);
         }
-        return secondResults.stream().anyMatch(ServerResult::hadToWait) ? summarizeResults(secondResults) : result;
+        return secondResults.stream().anyMatch(ServerResult::hadMissingEvent)
+                ? summarizeResults(secondResults)
+                : result;
     }
 
     /** Waits until the observers have received the awaited events through {@code /sync}, and describes those who have not. */
@@ -118,7 +121,7 @@ final class ConvergenceWaiter {
                                 .formatted(server, event.id(), event.room()));
                         return;
                     }
-                    context.clock().sleepMillis(EventProbe.POLL_INTERVAL_MS);
+                    context.clock().sleepMillis(EventProbe.POLL_INTERVAL_MILLIS);
                 }
             }
         });
@@ -222,7 +225,7 @@ final class ConvergenceWaiter {
                 server,
                 Math.max(small.endMicros(), large.endMicros()),
                 small.endMicros(),
-                small.hadToWait() || large.hadToWait(),
+                small.hadMissingEvent() || large.hadMissingEvent(),
                 problem);
     }
 

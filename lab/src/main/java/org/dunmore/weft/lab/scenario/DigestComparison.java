@@ -12,7 +12,7 @@ import org.dunmore.weft.lab.load.Tasks;
 /** Compares the tips and state of rooms through the admin API. Every host must make the same calls. */
 final class DigestComparison {
     private static final int MAX_CONCURRENT_REQUESTS = 32;
-    private static final int POLL_INTERVAL_MS = 100;
+    private static final int POLL_INTERVAL_MILLIS = 100;
 
     /** Servers that must be equal in a room. */
     record Group(int room, List<Integer> servers) {}
@@ -54,7 +54,7 @@ final class DigestComparison {
                 return new Result(roundCount, differences);
             }
             groups = digests.keySet().stream().map(groups::get).toList();
-            context.clock().sleepMillis(POLL_INTERVAL_MS);
+            context.clock().sleepMillis(POLL_INTERVAL_MILLIS);
         }
     }
 

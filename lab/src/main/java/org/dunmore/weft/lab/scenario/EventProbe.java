@@ -15,7 +15,7 @@ import org.dunmore.weft.lab.load.RunClock;
 
 /** Polls one server through the client API until it serves a set of events, at a cost of one request an interval. */
 final class EventProbe {
-    static final int POLL_INTERVAL_MS = 50;
+    static final int POLL_INTERVAL_MILLIS = 50;
 
     /** After a hit, the number of events requested at once grows by this factor, up to the maximum. */
     private static final int BATCH_GROWTH = 8;
@@ -26,9 +26,9 @@ final class EventProbe {
 
     /**
      * @param endMicros when the last event was served, or the deadline passed
-     * @param hadToWait whether any request found its event missing
+     * @param hadMissingEvent whether any request found its event missing
      */
-    record Result(long endMicros, boolean hadToWait, List<ExpectedEvent> missingEvents) {}
+    record Result(long endMicros, boolean hadMissingEvent, List<ExpectedEvent> missingEvents) {}
 
     private EventProbe() {}
 
@@ -47,7 +47,7 @@ final class EventProbe {
                 .sorted(Comparator.comparingLong(ExpectedEvent::confirmedMicros).reversed())
                 .collect(Collectors.toCollection(ArrayDeque::new));
         int batchSize = 1;
-        boolean hadToWait = false;
+        boolean hadMissingEvent = false;
         while (!remaining.isEmpty() && clock.getMicros() < deadlineMicros) {
             long startMicros = clock.getMicros();
             Map<ExpectedEvent, CompletableFuture<Boolean>> batch = new LinkedHashMap<>();
@@ -62,11 +62,11 @@ final class EventProbe {
             if (batch.isEmpty()) {
                 batchSize = Math.min(batchSize * BATCH_GROWTH, MAX_BATCH_SIZE);
             } else {
-                hadToWait = true;
+                hadMissingEvent = true;
                 batchSize = 1;
-                clock.sleepUntil(startMicros + POLL_INTERVAL_MS * 1000);
+                clock.sleepUntil(startMicros + POLL_INTERVAL_MILLIS * 1000);
             }
         }
-        return new Result(clock.getMicros(), hadToWait, List.copyOf(remaining));
+        return new Result(clock.getMicros(), hadMissingEvent, List.copyOf(remaining));
     }
 }

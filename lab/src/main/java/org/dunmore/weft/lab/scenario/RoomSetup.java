@@ -17,7 +17,7 @@ final class RoomSetup {
     /** A remote join can fail while the servers are still discovering each other. */
     private static final long JOIN_RETRY_WINDOW_MICROS = 90_000_000;
 
-    private static final int JOIN_RETRY_DELAY_MS = 250;
+    private static final int JOIN_RETRY_DELAY_MILLIS = 250;
     private static final int CONCURRENT_REQUESTS_PER_SERVER = 4;
 
     record CreatedRoom(int index, String roomId) {}
@@ -100,7 +100,7 @@ final class RoomSetup {
                 if (context.clock().getMicros() > deadlineMicros) {
                     throw exception;
                 }
-                context.clock().sleepMillis(JOIN_RETRY_DELAY_MS);
+                context.clock().sleepMillis(JOIN_RETRY_DELAY_MILLIS);
             }
         }
     }

@@ -16,7 +16,7 @@ import org.dunmore.weft.lab.cluster.ResourceUsage;
 
 /** Measures this host, its honest servers and the runner, from construction until {@link #finishMeasurement}. */
 final class UsageMeter {
-    private static final int RSS_SAMPLE_INTERVAL_MS = 250;
+    private static final int RSS_SAMPLE_INTERVAL_MILLIS = 250;
 
     /** Lists have one element for each honest server of the host. */
     record Usage(
@@ -45,7 +45,7 @@ final class UsageMeter {
         Thread.ofPlatform().daemon().name("usage").start(() -> {
             while (!isFinished) {
                 sampleUsage();
-                context.clock().sleepMillis(RSS_SAMPLE_INTERVAL_MS);
+                context.clock().sleepMillis(RSS_SAMPLE_INTERVAL_MILLIS);
             }
         });
         return this;

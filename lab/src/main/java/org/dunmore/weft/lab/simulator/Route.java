@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 
 /** The path of packets from one server to another. */
 final class Route {
-    final SimulatedServer source;
+
     final SimulatedServer target;
 
     SimulatedLink link;
@@ -17,13 +17,8 @@ final class Route {
     private final EventQueue queue;
     private final RandomGenerator random;
 
-    Route(
-            SimulatedServer source,
-            SimulatedServer target,
-            SimulatedLink link,
-            EventQueue queue,
-            RandomGenerator random) {
-        this.source = source;
+    Route(SimulatedServer target, SimulatedLink link, EventQueue queue, RandomGenerator random) {
+
         this.target = target;
         this.link = link;
         this.queue = queue;

@@ -126,7 +126,7 @@ public final class SimulatedNetwork {
     }
 
     private void addRoute(SimulatedServer source, SimulatedServer target) {
-        routes.get(source.getIndex()).add(new Route(source, target, interfaces.get(source.getIndex()), queue, random));
+        routes.get(source.getIndex()).add(new Route(target, interfaces.get(source.getIndex()), queue, random));
     }
 
     private Stream<Route> selectRoutes(List<SimulatedServer> sources, List<SimulatedServer> targets) {

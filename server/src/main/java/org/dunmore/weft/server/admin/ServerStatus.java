@@ -4,15 +4,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.server.client.room.RoomAccess;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -62,11 +60,8 @@ public record ServerStatus(
 
     /** Returns the start of the room's name, or its ID. */
     static String getRoomName(Room room) {
-        StateEvent nameEvent = room.getCurrentState().get("m.room.name", "");
-        JsonNode content = nameEvent == null
-                ? null
-                : Json.parseObject(room.getEvent(nameEvent.position()).getBody().content());
-        String name = content == null ? "" : content.path("name").stringValue("");
+        String name =
+                RoomAccess.getStateContent(room, "m.room.name", "").path("name").stringValue("");
         return name.isBlank()
                 ? room.getId().toString()
                 : name.codePoints()

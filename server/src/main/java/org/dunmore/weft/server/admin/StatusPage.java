@@ -49,7 +49,7 @@ final class StatusPage {
                 <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
-                <p>A server connects to a few neighbours only, and reaches the rest through them.</p>{}
+                <p>A server connects to a few neighbors only, and reaches the rest through them.</p>{}
                 """,
                         Html.formatTime(status.time()),
                         status.generation(),

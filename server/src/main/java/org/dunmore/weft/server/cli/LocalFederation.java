@@ -87,8 +87,7 @@ final class LocalFederation implements AutoCloseable {
                 directory.resolve(name).resolve("server.csr"));
         editConfig(name, "registration = \"closed\"", "registration = \"open\"\nrate_limit = false");
         ListenAddresses bound = startServer(name).getAddresses();
-        // The file lists the listeners in this order. With the bound ports in it, commands and restarts find the
-        // server.
+        // The file lists the listeners in this order. Commands and restarts need the bound ports in it.
         for (var address : List.of(bound.federation(), bound.client(), bound.admin())) {
             editConfig(name, ANY_LOOPBACK_PORT, HostAndPort.format(address));
         }

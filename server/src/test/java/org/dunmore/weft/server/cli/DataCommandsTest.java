@@ -92,7 +92,7 @@ class DataCommandsTest extends FederationFixture {
                 getClass().getClassLoader(), new Class<?>[] {Protocol.class}, (_, method, arguments) -> {
                     if (armed.getAndSet(false)) {
                         node.getRooms().mergeTips(node.getRooms().getRooms().getFirst());
-                        throw new IllegalStateException("planted");
+                        throw new IllegalStateException("injected");
                     }
                     return method.invoke(node, arguments);
                 });

@@ -268,7 +268,7 @@ class HttpServerTest implements CommitGate {
                 "GET",
                 "/broken",
                 _ -> Response.stream("text/plain", () -> {
-                    throw new IllegalStateException("planted failure");
+                    throw new IllegalStateException("injected failure");
                 }));
         startServer(LIMITS);
         try (Socket socket = sendRequest("GET /stream HTTP/1.1\r\nconnection: close\r\n\r\n")) {

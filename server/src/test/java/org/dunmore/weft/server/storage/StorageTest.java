@@ -111,10 +111,10 @@ class StorageTest {
             CompletableFuture<Void> durable = fixture.runOnLoop(() -> {
                 fixture.committer.getStore().put(KEY, KEY);
                 CompletableFuture<Void> waiter = fixture.committer.awaitDurable();
-                fixture.committer.abort(new IllegalStateException("planted"));
+                fixture.committer.abort(new IllegalStateException("injected"));
                 return waiter;
             });
-            assertThatThrownBy(durable::join).hasRootCauseMessage("planted");
+            assertThatThrownBy(durable::join).hasRootCauseMessage("injected");
         }
         try (Database database = new Database(directory)) {
             assertThat(database.get(KEY)).isNull();

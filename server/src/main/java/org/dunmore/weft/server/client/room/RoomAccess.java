@@ -1,12 +1,10 @@
 package org.dunmore.weft.server.client.room;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -17,6 +15,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
@@ -77,8 +76,7 @@ public final class RoomAccess {
         StateEvent event = room.getCurrentState().get(type, stateKey);
         return event == null
                 ? JsonFields.createObject()
-                : requireNonNull(Json.parseObject(
-                        room.getEvent(event.position()).getBody().content()));
+                : Contents.parseContent(room.getEvent(event.position()).getBody());
     }
 
     /** Completes with the room when this server may author events in it. */

@@ -1,12 +1,13 @@
 package org.dunmore.weft.server.client.status;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
@@ -98,14 +99,9 @@ public final class StatusEndpoints {
                 page.nextEndPosition() > 0 ? response.put("end", Integer.toString(page.nextEndPosition())) : response);
     }
 
-    /** Skips join events that only changed the display name. */
     private static int findJoinPosition(Room room, String userId) {
-        int position = room.getLength();
-        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        for (; event != null && event.membership() == Membership.JOIN; event = event.getReplacedEvent()) {
-            position = event.position();
-        }
-        return position;
+        return Memberships.findFirstJoin(requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, userId)))
+                .position();
     }
 
     private Room getRoom(Request request, Session session) {
