@@ -45,6 +45,8 @@ esac
 [[ ! -f $cache_file ]] || options=("-XX:AOTCache=$cache_file" "${options[@]}")
 # Freed memory stays resident in each further malloc arena, and in any block below the threshold, which would else grow.
 export MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=262144
+# Compiling the server's hot methods in advance would cost a cluster command a sixth of its CPU time.
+[[ ${1-} != cluster ]] || options+=(-XX:-AOTReplayTraining)
 if [[ ${1-} == cluster || ${1-} == demo ]]; then
   # These commands are short, and the server's options and cache halve their CPU time.
   options+=(-cp "$lab_classpath" org.dunmore.weft.lab.LabMain)
