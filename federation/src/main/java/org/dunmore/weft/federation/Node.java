@@ -91,6 +91,9 @@ public final class Node implements Protocol, RoomGateway {
         handOvers = new HandOvers(context, peers);
         replicator = new Replicator(
                 context, peers, replica -> new TreeDissemination(context, peers, replica), handOvers::startHandOver);
+        context.rooms()
+                .addAppendListener(
+                        room -> handOvers.handleAppended(requireNonNull(replicator.findReplica(room.getId()))));
         requests = new Requests(scheduler, peers);
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
@@ -247,9 +250,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Boolean> handOverEvent(
-            RoomId roomId, int position, String serverName, long timeoutMillis) {
-        return directOffers.handOverEvent(
+    public CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis) {
+        return directOffers.offerEvent(
                 requireNonNull(context.rooms().findRoom(roomId)), position, serverName, timeoutMillis);
     }
 

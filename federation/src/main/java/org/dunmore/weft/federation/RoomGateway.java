@@ -51,7 +51,7 @@ public interface RoomGateway {
      * and this server holds all that the other had by then. Completes with false after {@code timeoutMillis} on open
      * connections, or if the offers get no answer. Without contact it does not complete.
      */
-    CompletableFuture<Boolean> handOverEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
+    CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
 
     /** Returns whether a large gap is arriving in any room, so that bulk work for clients should leave it the CPU. */
     boolean isCatchingUp();

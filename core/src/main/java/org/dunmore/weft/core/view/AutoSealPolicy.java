@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this server seals a remote user whose events ignore a ban, kick or demotion that a local user wrote
- * (docs/history.md). Such events are normal after a split, so the user's server first gets two hand-overs.
+ * (docs/history.md). Such events are normal after a split, so the user's server first gets two offers.
  */
 public final class AutoSealPolicy {
-    /** The contact time for a hand-over, plus {@link #TIMEOUT_MILLIS_PER_EVENT} for each event of the room. */
+    /** The contact time for an offer, plus {@link #TIMEOUT_MILLIS_PER_EVENT} for each event of the room. */
     public static final long BASE_TIMEOUT_MILLIS = 600_000;
 
     /** An event of 50 bytes at 16 kbit/s. No backlog has more events than the room. */
@@ -36,7 +36,7 @@ public final class AutoSealPolicy {
 
     private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
-    /** The contact time for a second hand-over if the first timed out. */
+    /** The contact time for a second offer if the first timed out. */
     private static final long RETRY_TIMEOUT_MILLIS = 15_000;
 
     /** Limits the time that a poll takes from a catch-up. */
@@ -44,18 +44,18 @@ public final class AutoSealPolicy {
 
     private final String serverName;
     private final ViewRegistry views;
-    private final HandOver handOver;
+    private final Gateway gateway;
     private final Int2ObjectMap<Watch> watchesByRoomNumber = new Int2ObjectOpenHashMap<>();
     private final Set<Room> roomsToCheck = new LinkedHashSet<>();
 
     /** The service of federation that the policy needs. */
     @FunctionalInterface
-    public interface HandOver {
+    public interface Gateway {
         /**
          * Completes with true when {@code serverName} holds the event at {@code position} and this server holds all that
          * it wrote before that, or with false after {@code timeoutMillis} of direct contact.
          */
-        CompletableFuture<Boolean> handOverEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
+        CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
     }
 
     /** An event that this server should author. */
@@ -65,34 +65,34 @@ public final class AutoSealPolicy {
 
     /** The events of one server that ignore one state event. */
     private static final class Suspicion {
-        /** The latest such event of each user since the first hand-over ended. */
+        /** The latest such event of each user since the first offer ended. */
         final Map<String, Integer> positionsByUser = new TreeMap<>();
 
-        /** The hand-over in progress. */
+        /** The offer in progress. */
         @Nullable
         CompletableFuture<Boolean> future;
 
-        /** The length of the log when the first hand-over ended. */
-        int handOverLength = Integer.MAX_VALUE;
+        /** The length of the log when the first offer ended. */
+        int offerLength = Integer.MAX_VALUE;
 
         boolean timedOut;
     }
 
-    public AutoSealPolicy(RoomRegistry rooms, ViewRegistry views, HandOver handOver) {
+    public AutoSealPolicy(RoomRegistry rooms, ViewRegistry views, Gateway gateway) {
         this.serverName = rooms.getServerName();
         this.views = views;
-        this.handOver = handOver;
+        this.gateway = gateway;
         rooms.getRooms().forEach(room -> watchesByRoomNumber.put(room.getNumber(), new Watch(room, room.getLength())));
         rooms.addAppendListener(roomsToCheck::add);
     }
 
-    /** Examines the events that arrived and the hand-overs that ended since the last call. Call it about once a second. */
+    /** Examines the events that arrived and the offers that ended since the last call. Call it about once a second. */
     public List<Action> poll() {
         List<Action> actions = new ArrayList<>();
         for (Room room : List.copyOf(roomsToCheck)) {
             Watch watch = watchesByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new Watch(room, 0));
             watch.scanEvents();
-            if (!watch.finishHandOvers(actions) && watch.scannedLength == room.getLength()) {
+            if (!watch.finishOffers(actions) && watch.scannedLength == room.getLength()) {
                 roomsToCheck.remove(room);
             }
         }
@@ -106,6 +106,7 @@ public final class AutoSealPolicy {
     private final class Watch {
         int scannedLength;
         private final Room room;
+        private final Evasions evasions;
         private final Map<SuspicionKey, Suspicion> suspicions = new LinkedHashMap<>();
         private RoomState state = RoomState.EMPTY;
 
@@ -115,6 +116,7 @@ public final class AutoSealPolicy {
         Watch(Room room, int scannedLength) {
             this.room = room;
             this.scannedLength = scannedLength;
+            evasions = new Evasions(room);
         }
 
         void scanEvents() {
@@ -138,15 +140,15 @@ public final class AutoSealPolicy {
             }
         }
 
-        /** Returns whether a hand-over is still in progress. */
-        boolean finishHandOvers(List<Action> actions) {
+        /** Returns whether an offer is still in progress. */
+        boolean finishOffers(List<Action> actions) {
             suspicions.forEach((key, suspicion) -> {
                 if (suspicion.future == null || !suspicion.future.isDone()) {
                     return;
                 }
                 suspicion.timedOut = !suspicion.future.join();
                 suspicion.future = null;
-                suspicion.handOverLength = room.getLength();
+                suspicion.offerLength = room.getLength();
                 suspicion.positionsByUser.forEach((userId, position) -> {
                     StateEvent ignored = findUnsealedEvasion(room.getEvent(position));
                     if (ignored != null && ignored.position() == key.ignoredPosition) {
@@ -172,7 +174,7 @@ public final class AutoSealPolicy {
 
         /** Returns the local user's change that a remote user's {@code event} ignores, unless a seal has decided that. */
         private @Nullable StateEvent findUnsealedEvasion(StoredEvent event) {
-            StateEvent ignored = Evasions.findIgnoredEvent(room, event);
+            StateEvent ignored = evasions.findIgnoredEvent(event);
             if (ignored == null || !isLocal(ignored.sender()) || isLocal(event.getSender())) {
                 return null;
             }
@@ -190,7 +192,7 @@ public final class AutoSealPolicy {
             if (suspicion == null) {
                 suspicion = new Suspicion();
                 suspicions.put(key, suspicion);
-            } else if (event.getPosition() >= suspicion.handOverLength) {
+            } else if (event.getPosition() >= suspicion.offerLength) {
                 suspicion.positionsByUser.put(event.getSender(), event.getPosition());
             } else {
                 return;
@@ -200,8 +202,7 @@ public final class AutoSealPolicy {
                         ? RETRY_TIMEOUT_MILLIS
                         : Math.min(
                                 MAX_TIMEOUT_MILLIS, BASE_TIMEOUT_MILLIS + TIMEOUT_MILLIS_PER_EVENT * room.getLength());
-                suspicion.future =
-                        handOver.handOverEvent(room.getId(), key.ignoredPosition, key.serverName, timeoutMillis);
+                suspicion.future = gateway.offerEvent(room.getId(), key.ignoredPosition, key.serverName, timeoutMillis);
             }
         }
     }

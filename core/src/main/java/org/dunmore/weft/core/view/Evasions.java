@@ -1,7 +1,6 @@
 package org.dunmore.weft.core.view;
 
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -12,17 +11,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the ban, kick or demotion that an event ignores. */
 final class Evasions {
-    private Evasions() {}
+    private final Room room;
+    private final Demotions demotions;
+
+    Evasions(Room room) {
+        this.room = room;
+        demotions = new Demotions(room);
+    }
 
     /**
      * Returns the state event that took away the sender's right to send {@code event}, if the current state still denies
      * that right and the accepted {@code event} does not have it in its past. Otherwise returns null.
      */
-    static @Nullable StateEvent findIgnoredEvent(Room room, StoredEvent event) {
+    @Nullable
+    StateEvent findIgnoredEvent(StoredEvent event) {
         if (!event.isAccepted() || event.isMerge() || event.getFrontierBefore() == room.getCurrentFrontier()) {
             return null;
         }
-        StateEvent cause = findCauseOfDenial(room, event.getBody());
+        StateEvent cause = findCauseOfDenial(event.getBody());
         return cause == null
                         || cause.position() == event.getPosition()
                         || room.getStateGraph().includesEvent(event.getFrontierBefore(), cause)
@@ -30,7 +36,7 @@ final class Evasions {
                 : cause;
     }
 
-    private static @Nullable StateEvent findCauseOfDenial(Room room, EventBody body) {
+    private @Nullable StateEvent findCauseOfDenial(EventBody body) {
         RoomState state = room.getCurrentState();
         StateEvent member = state.get(EventTypes.MEMBER, body.sender());
         StateEvent removal =
@@ -39,18 +45,7 @@ final class Evasions {
         if (removal != null && !removal.sender().equals(body.sender())) {
             return removal;
         }
-        if (body.type().equals(EventTypes.MEMBER) || hasRequiredLevel(state, body)) {
-            return null;
-        }
-        StateEvent levels = state.get(EventTypes.POWER_LEVELS, "");
-        while (levels != null && !hasRequiredLevel(room.getState(levels.getFrontierBefore()), body)) {
-            levels = levels.getReplacedEvent();
-        }
-        return levels;
-    }
-
-    private static boolean hasRequiredLevel(RoomState state, EventBody body) {
-        PowerLevels levels = state.getPowerLevels();
-        return levels.getUserLevel(body.sender()) >= levels.getRequiredLevel(body.type(), body.isState());
+        Demotions.Right right = new Demotions.SendRight(body.sender(), body.type(), body.isState());
+        return body.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state) ? null : demotions.findDemotion(right);
     }
 }

@@ -4,12 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventBody;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The redactions of one room by target, and the rule for which of them take effect (docs/history.md). */
 final class Redactions {
-    private static final int MAX_CACHED_DEMOTIONS = 256;
+
     private static final int NO_EVENT = -1;
     private static final Comparator<StoredEvent> PRECEDENCE =
             Comparator.comparingInt(StoredEvent::getSequence).thenComparing(StoredEvent::getId);
@@ -35,11 +32,8 @@ final class Redactions {
     private final Room room;
     private final Ancestry ancestry;
     private final Seals seals;
-    private final Map<String, Demotion> demotionsByUser = new HashMap<>();
+    private final Demotions demotions;
     private final TargetFilter targets = new TargetFilter();
-
-    /** The result of {@link #findDemotionPosition} while the event at {@code levelsPosition} was current. */
-    private record Demotion(int levelsPosition, int position) {}
 
     /** Whether a redaction takes effect. */
     enum Effect {
@@ -54,6 +48,7 @@ final class Redactions {
         this.room = room;
         this.ancestry = ancestry;
         this.seals = seals;
+        demotions = new Demotions(room);
         byte[] prefix = Table.REDACTIONS.createKey(room.getNumber());
         store.scanPrefix(prefix, (key, _) -> targets.addTarget(ByteReader.getLong(key, prefix.length)));
     }
@@ -136,8 +131,7 @@ final class Redactions {
     }
 
     private static boolean hasRedactLevel(RoomState state, String userId) {
-        PowerLevels levels = state.getPowerLevels();
-        return levels.getUserLevel(userId) >= levels.getRedactLevel();
+        return new Demotions.RedactRight(userId).isGrantedBy(state);
     }
 
     private boolean hadPower(StoredEvent redaction, String sender) {
@@ -152,32 +146,11 @@ final class Redactions {
                 return false;
             }
         }
-        return hasRedactLevel(state, sender) || ancestry.isInPast(room, redaction, findDemotionPosition(state, sender));
-    }
-
-    /** Follows replaced power levels events to the first before which {@code userId} had the redact level. */
-    private int findDemotionPosition(RoomState state, String userId) {
-        StateEvent current = state.get(EventTypes.POWER_LEVELS, "");
-        if (current == null) {
-            return NO_EVENT;
+        if (hasRedactLevel(state, sender)) {
+            return true;
         }
-        Demotion cached = demotionsByUser.get(userId);
-        int position = NO_EVENT;
-        for (StateEvent levels = current; levels != null; levels = levels.getReplacedEvent()) {
-            if (cached != null && cached.levelsPosition == levels.position()) {
-                position = cached.position;
-                break;
-            }
-            if (hasRedactLevel(room.getState(levels.getFrontierBefore()), userId)) {
-                position = levels.position();
-                break;
-            }
-        }
-        if (demotionsByUser.size() == MAX_CACHED_DEMOTIONS) {
-            demotionsByUser.clear();
-        }
-        demotionsByUser.put(userId, new Demotion(current.position(), position));
-        return position;
+        StateEvent demotion = demotions.findDemotion(new Demotions.RedactRight(sender));
+        return demotion != null && ancestry.isInPast(room, redaction, demotion.position());
     }
 
     private static ByteWriter startKey(Room room, EventId targetId) {

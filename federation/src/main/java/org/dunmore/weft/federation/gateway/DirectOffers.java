@@ -64,8 +64,8 @@ public final class DirectOffers {
         alarm = new Alarm(context.scheduler(), this::advanceTasks);
     }
 
-    /** Implements {@link RoomGateway#handOverEvent}. */
-    public CompletableFuture<Boolean> handOverEvent(Room room, int position, String serverName, long timeoutMillis) {
+    /** Implements {@link RoomGateway#offerEvent}. */
+    public CompletableFuture<Boolean> offerEvent(Room room, int position, String serverName, long timeoutMillis) {
         tasks.add(new Task(room, position, peers.getDirectory().getPeer(serverName), timeoutMillis));
         alarm.wakeAfter(POLL_MILLIS);
         return tasks.getLast().future;

@@ -55,6 +55,7 @@ public final class HandOvers {
         final long startMillis;
         final Set<Peer> holders = new HashSet<>();
         final Map<Connection, Exchange> exchanges = new LinkedHashMap<>();
+        boolean durable;
 
         Task(RoomReplica replica, List<EventId> eventIds, long startMillis) {
             this.replica = replica;
@@ -87,15 +88,28 @@ public final class HandOvers {
     /** Starts offering, unless the members are known to hold this server's last events. */
     public void startHandOver(RoomReplica replica) {
         Room room = replica.getRoom();
-        List<EventId> eventIds = findOwnEnds(room);
-        context.scheduler().runAfterSync(() -> {
-            Task task = new Task(replica, eventIds, context.scheduler().getNow());
-            tasks.remove(room.getId());
-            if (!eventIds.isEmpty() && !Arrays.equals(context.store().get(task.getKey()), task.computeDigest())) {
-                tasks.put(room.getId(), task);
+        Task task = new Task(replica, findOwnEnds(room), context.scheduler().getNow());
+        tasks.remove(room.getId());
+        if (!task.eventIds.isEmpty() && !Arrays.equals(context.store().get(task.getKey()), task.computeDigest())) {
+            tasks.put(room.getId(), task);
+            context.scheduler().runAfterSync(() -> {
+                task.durable = true;
                 alarm.wakeNow();
-            }
-        });
+            });
+        }
+    }
+
+    /** Outside a room, a server can still decline an invite, get its own events back, or learn of a first member. */
+    public void handleAppended(RoomReplica replica) {
+        if (replica.isJoined()) {
+            return;
+        }
+        Task task = tasks.get(replica.getRoom().getId());
+        if (task != null && task.eventIds.equals(findOwnEnds(replica.getRoom()))) {
+            alarm.wakeAfter(10 * POLL_MILLIS);
+        } else {
+            startHandOver(replica);
+        }
     }
 
     public void handleReceipt(Connection connection, Receipt receipt) {
@@ -117,9 +131,12 @@ public final class HandOvers {
             List<Peer> members = task.replica.getMembers().stream()
                     .filter(member -> !task.holders.contains(member))
                     .toList();
+            if (!task.durable || (members.isEmpty() && task.holders.isEmpty())) {
+                continue;
+            }
             if (members.isEmpty() || task.holders.size() >= task.requiredCount) {
                 tasks.remove(task.replica.getRoom().getId());
-                if (task.requiredCount == HOLDERS_AFTER_LEAVING && !task.holders.isEmpty()) {
+                if (task.requiredCount == HOLDERS_AFTER_LEAVING) {
                     context.store().put(task.getKey(), task.computeDigest());
                 }
             } else {

@@ -145,7 +145,6 @@ public final class JoinFetcher {
             this.candidateServers = candidateServers;
             requestMillis = context.scheduler().getNow();
             progressMillis = requestMillis;
-            progressLength = getRoomLength();
         }
 
         void start() {
@@ -168,6 +167,7 @@ public final class JoinFetcher {
         }
 
         private void collectCandidates() {
+            progressLength = getRoomLength();
             RoomReplica replica = replicator.findReplica(roomId);
             Set<Peer> ordered = new LinkedHashSet<>();
             candidateServers.stream()
@@ -368,6 +368,7 @@ public final class JoinFetcher {
             if (joins.isEmpty()) {
                 joinsByRoom.remove(roomId);
             } else {
+                joins.element().progressMillis = Math.max(joins.element().progressMillis, progressMillis);
                 context.scheduler().schedule(0, joins.element()::start);
             }
         }

@@ -2,6 +2,8 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
@@ -12,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * pairs, so it implies convergence along every path of honest members.
  */
 final class ConvergenceRule {
-    private ConvergenceRule() {}
+    private final Simulation simulation;
+    private final PeerChecker peerChecker;
+
+    ConvergenceRule(Simulation simulation, PeerChecker peerChecker) {
+        this.simulation = simulation;
+        this.peerChecker = peerChecker;
+    }
 
     /** Returns what keeps the honest servers in contact from having converged, or null. */
-    static @Nullable String findViolation(Simulation simulation) {
+    @Nullable
+    String findViolation() {
         List<SimulatedServer> servers = simulation.getServers().stream()
                 .filter(server -> server.isRunning() && server.isHonest())
                 .toList();
@@ -24,7 +33,7 @@ final class ConvergenceRule {
                 for (SimulatedServer member : servers) {
                     if (!member.equals(server)
                             && room.getServers().isJoined(member.getName())
-                            && !isSettled(simulation, server, room, member)) {
+                            && !isSettled(server, room, member)) {
                         return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId())
                                 + "; " + Simulation.describeRoom(member, room.getId());
                     }
@@ -34,9 +43,9 @@ final class ConvergenceRule {
         return null;
     }
 
-    private static boolean isSettled(Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
-        if (canConnect(simulation, server, member)) {
-            return hasReachedMember(simulation, server, room, member);
+    private boolean isSettled(SimulatedServer server, Room room, SimulatedServer member) {
+        if (canConnect(server, member)) {
+            return hasReachedMember(server, room, member);
         }
         // A member behind NAT must dial the servers in its directory, in case it has lost the room or missed a join.
         if (!server.isJoined(room.getId())
@@ -50,11 +59,12 @@ final class ConvergenceRule {
                 && (!member.isJoined(room.getId())
                         || memberRoom.getServers().isJoined(server.getName())
                         || server.isMetered()
-                        || member.isMetered());
+                        || member.isMetered()
+                        || hasUnprovableRemoval(server, room, member));
     }
 
     /** Returns whether {@code server} can dial {@code member}, and has its address or can ask another server for it. */
-    private static boolean canConnect(Simulation simulation, SimulatedServer server, SimulatedServer member) {
+    private boolean canConnect(SimulatedServer server, SimulatedServer member) {
         return simulation.getNetwork().canDial(server, member)
                 && simulation.getServers().stream()
                         .anyMatch(other -> !other.equals(server)
@@ -69,17 +79,21 @@ final class ConvergenceRule {
     }
 
     /** A joined server holds the same events as {@code member}. Any other has handed its own to an honest server. */
-    private static boolean hasReachedMember(
-            Simulation simulation, SimulatedServer server, Room room, SimulatedServer member) {
+    private boolean hasReachedMember(SimulatedServer server, Room room, SimulatedServer member) {
         if (server.isJoined(room.getId())) {
             return simulation.hasConverged(room.getId(), List.of(server, member))
                     || hasUnprovableRemoval(server, room, member);
         }
+        List<EventId> headIds = room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(server.getName()))
+                .flatMap(origin -> origin.getBranches().stream())
+                .map(Branch::getHeadId)
+                .toList();
+        // Members often fetch these events by chance, which would hide a server that does not offer them.
         return !member.isJoined(room.getId())
-                || room.getChains().getOrigins().stream()
-                        .filter(origin -> origin.getCertificate().name().equals(server.getName()))
-                        .flatMap(origin -> origin.getBranches().stream())
-                        .allMatch(branch -> simulation.checker.isReplicated(branch.getHeadId()));
+                || headIds.isEmpty()
+                || (headIds.stream().allMatch(simulation.checker::isReplicated)
+                        && headIds.stream().anyMatch(id -> peerChecker.hasReceipt(server, id)));
     }
 
     /**

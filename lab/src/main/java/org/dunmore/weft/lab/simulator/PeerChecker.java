@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.simulator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.EventSet;
@@ -32,7 +34,10 @@ final class PeerChecker implements Simulation.FrameListener {
 
     private record EventKey(ServerKey origin, int sequence, long timestamp) {}
 
+    private record ReceiptKey(SimulatedServer offerer, EventId eventId) {}
+
     private final Simulation simulation;
+    private final Set<ReceiptKey> settledReceipts = new HashSet<>();
     private final Map<StreamKey, Message.Subscribe> subscriptions = new HashMap<>();
 
     PeerChecker(Simulation simulation) {
@@ -52,6 +57,8 @@ final class PeerChecker implements Simulation.FrameListener {
         }
         if (message instanceof Message.Subscribe subscribe) {
             subscriptions.put(new StreamKey(target, source, subscribe.streamId()), subscribe);
+        } else if (message instanceof Message.Receipt receipt && receipt.settled()) {
+            settledReceipts.add(new ReceiptKey(target, receipt.eventId()));
         } else if (source.isHonest()
                 && message instanceof Message.PackChunk chunk
                 && chunk.bytes().length == chunk.packLength()) {
@@ -61,6 +68,11 @@ final class PeerChecker implements Simulation.FrameListener {
                     requireNonNull(subscriptions.get(new StreamKey(source, target, chunk.streamId()))),
                     chunk.bytes());
         }
+    }
+
+    /** Returns whether any server has ever told {@code offerer} that it holds the event. */
+    boolean hasReceipt(SimulatedServer offerer, EventId eventId) {
+        return settledReceipts.contains(new ReceiptKey(offerer, eventId));
     }
 
     /** P7: no honest server is accused of invalid data, or of withholding from a member. Forks may be throttled. */

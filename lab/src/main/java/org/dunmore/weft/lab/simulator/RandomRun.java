@@ -20,6 +20,8 @@ final class RandomRun {
     private final Simulation simulation;
     private final RandomGenerator random;
 
+    private final PeerChecker peerChecker;
+    private final ConvergenceRule convergenceRule;
     private long convergenceMillis;
 
     RandomRun(long seed) {
@@ -28,6 +30,8 @@ final class RandomRun {
                 seedRandom.nextLong(),
                 seedRandom.nextInt(20) == 0 ? seedRandom.nextInt(7, 15) : seedRandom.nextInt(2, 7));
         random = seedRandom;
+        peerChecker = new PeerChecker(simulation);
+        convergenceRule = new ConvergenceRule(simulation, peerChecker);
     }
 
     Simulation getSimulation() {
@@ -39,7 +43,7 @@ final class RandomRun {
         RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
         RandomFaults faults = new RandomFaults(simulation);
         RandomAttack attack = new RandomAttack(simulation);
-        PeerChecker peerChecker = new PeerChecker(simulation);
+
         simulation.addFrameListener(peerChecker);
         repeatCheck(peerChecker::checkSuspensions);
         simulation.startServers();
@@ -96,8 +100,7 @@ final class RandomRun {
         while (simulation.getNowMillis() - violationMillis < STABLE_MILLIS) {
             simulation.runFor(CHECK_INTERVAL_MILLIS);
             String request = workload.findPendingRequest(false);
-            String violation =
-                    request != null ? "P3: no response to " + request : ConvergenceRule.findViolation(simulation);
+            String violation = request != null ? "P3: no response to " + request : convergenceRule.findViolation();
             if (violation != null) {
                 violationMillis = simulation.getNowMillis();
                 long elapsedMillis = violationMillis - Math.max(startMillis, workload.getLastResponseMillis());

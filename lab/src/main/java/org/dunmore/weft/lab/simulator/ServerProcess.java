@@ -123,7 +123,7 @@ public final class ServerProcess implements TimeSource {
     void start(Protocol wrappedProtocol) {
         protocol = wrappedProtocol;
         runTask(() -> {});
-        pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::handOverEvent));
+        pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::offerEvent));
     }
 
     void stop(boolean sendsResets) {

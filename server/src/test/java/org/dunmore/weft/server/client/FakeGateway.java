@@ -78,8 +78,7 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Boolean> handOverEvent(
-            RoomId roomId, int position, String serverName, long timeoutMillis) {
+    public CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis) {
         return new CompletableFuture<>();
     }
 

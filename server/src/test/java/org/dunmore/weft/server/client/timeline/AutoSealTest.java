@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** East never fetches West's events, as a server that ignores them. Each test ends the hand-overs itself. */
+/** East never fetches West's events, as a server that ignores them. Each test ends the offers itself. */
 class AutoSealTest extends TwoServerRoom {
     @ParameterizedTest
     @ValueSource(strings = {"ban", "kick", "demotion", "threshold"})
-    void sealsAUserWhoIgnoresAChangeAfterItsHandOver(String change) {
+    void sealsAUserWhoIgnoresAChangeAfterItsOffer(String change) {
         switch (change) {
             case "ban" -> creator.setMembership(room, bob, "ban");
             case "kick" -> creator.setMembership(room, bob, "leave");
@@ -28,15 +28,15 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
-    void doesNotSealForEventsThatArriveUntilTheHandOverEnds() {
+    void doesNotSealForEventsThatArriveUntilTheOfferEnds() {
         creator.setMembership(room, bob, "ban");
         sendFromBob("first");
         west.advanceSeconds(7200);
         sendFromBob("second");
-        endHandOver(true);
+        endOffer(true);
         west.advanceSeconds(7200);
 
-        assertThat(west.handOvers).hasSize(1);
+        assertThat(west.offers).hasSize(1);
         assertThat(findSeal()).isNull();
     }
 
@@ -47,17 +47,17 @@ class AutoSealTest extends TwoServerRoom {
         creator.setLevel(room, bob, 0);
         sendFromBob("permitted");
 
-        assertThat(west.handOvers).isEmpty();
+        assertThat(west.offers).isEmpty();
     }
 
     @Test
-    void doesNotSealAUserWhoWasPromotedDuringTheHandOver() {
+    void doesNotSealAUserWhoWasPromotedDuringTheOffer() {
         creator.setLevel(room, bob, -1);
         sendFromBob("concurrent");
-        endHandOver(true);
+        endOffer(true);
         sendFromBob("evasion");
         creator.setLevel(room, bob, 0);
-        endHandOver(true);
+        endOffer(true);
 
         assertThat(findSeal()).isNull();
     }
@@ -69,7 +69,7 @@ class AutoSealTest extends TwoServerRoom {
         creator.setSeal(room, "user:" + bob.id(), false);
         sendFromBob("permitted");
 
-        assertThat(west.handOvers).hasSize(2);
+        assertThat(west.offers).hasSize(2);
         assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion", "permitted");
     }
 
@@ -80,7 +80,7 @@ class AutoSealTest extends TwoServerRoom {
         creator.setMembership(room, bob, "ban");
         sendFromBob("void");
 
-        assertThat(west.handOvers).hasSize(2);
+        assertThat(west.offers).hasSize(2);
         assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion");
     }
 
@@ -129,10 +129,10 @@ class AutoSealTest extends TwoServerRoom {
 
     private void evadeUntilSealed() {
         sendFromBob("concurrent");
-        endHandOver(false);
+        endOffer(false);
         sendFromBob("evasion");
         assertThat(findSeal()).isNull();
-        endHandOver(false);
+        endOffer(false);
         assertThat(findSeal()).isNotNull();
     }
 
@@ -140,8 +140,8 @@ class AutoSealTest extends TwoServerRoom {
         return west.getRoom(room).getCurrentState().get(EventTypes.SEAL, "user:" + bob.id());
     }
 
-    private void endHandOver(boolean confirmed) {
-        assertThat(west.handOvers.getLast().complete(confirmed)).isTrue();
+    private void endOffer(boolean confirmed) {
+        assertThat(west.offers.getLast().complete(confirmed)).isTrue();
         west.advanceSeconds(1);
     }
 

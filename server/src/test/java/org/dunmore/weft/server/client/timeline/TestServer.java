@@ -40,7 +40,7 @@ final class TestServer implements TimeSource, CommitGate {
     final List<RoomGateway.RemoteInvite> remoteInvites = new ArrayList<>();
     String acceptEncoding = "gzip, zstd";
     long wallMillis = 1_800_000_000_000L;
-    final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
+    final List<CompletableFuture<Boolean>> offers = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
     KeyValueStore store;
     RoomRegistry rooms;
@@ -192,9 +192,9 @@ final class TestServer implements TimeSource, CommitGate {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getInvites" -> remoteInvites;
                     case "prepareSend" -> awaitDurable();
-                    case "handOverEvent" -> {
-                        handOvers.add(new CompletableFuture<>());
-                        yield handOvers.getLast();
+                    case "offerEvent" -> {
+                        offers.add(new CompletableFuture<>());
+                        yield offers.getLast();
                     }
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
