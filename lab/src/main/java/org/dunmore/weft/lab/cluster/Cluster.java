@@ -361,6 +361,17 @@ public final class Cluster implements AutoCloseable {
         }
         Commands.runCommand("rm", "-rf", target.toString());
         Commands.runCommand("cp", "-a", source.toString(), target.toString());
+        // A later power loss must not truncate the copy.
+        Commands.runCommand(
+                "find",
+                target.toString(),
+                target.resolve("..").toString(),
+                "-maxdepth",
+                "1",
+                "-exec",
+                "sync",
+                "{}",
+                "+");
     }
 
     /** Returns the usage of this host's servers, by index. It omits a process that crashed by itself. */
