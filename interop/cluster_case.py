@@ -59,12 +59,14 @@ def list_portable_history(user, room_id):
 
 class ClusterTestCase(unittest.TestCase):
     server_count = 3
+    is_cut = False
     servers: list[dict[str, str]]
     directory: Path
 
     @classmethod
     def run_cluster_command(cls, *arguments):
         subprocess.run([WEFT, "cluster", *arguments, "--dir", cls.directory], check=True, stdout=subprocess.DEVNULL)
+        cls.is_cut = {"cut": True, "heal": False}.get(arguments[0], cls.is_cut)
 
     @classmethod
     def setUpClass(cls):
@@ -74,7 +76,8 @@ class ClusterTestCase(unittest.TestCase):
         cls.servers = json.loads((cls.directory / "cluster.json").read_text())["servers"]
 
     def setUp(self):
-        self.addCleanup(self.run_cluster_command, "heal")
+        if self.is_cut:
+            self.run_cluster_command("heal")
 
     def restart_servers(self, servers):
         self.run_cluster_command("kill", servers)

@@ -87,7 +87,7 @@ class FaultSchedule:
     def add_fault(self) -> None:
         faults = [self.stop_servers, self.run_stopped_servers, self.change_disks, self.cut_network]
         self.generator.choice(2 * faults + [self.change_disks, self.block_pair, self.heal_network])()
-        self.steps.append({"do": "wait", "seconds": self.generator.choice([0.1, 0.5, 1, 2, 4])})
+        self.steps.append({"do": "wait", "seconds": self.generator.choice([0.1, 0.1, 0.5, 1, 2, 4, 10])})
 
 
 def generate_scenario(seed: int) -> dict[str, Any]:
