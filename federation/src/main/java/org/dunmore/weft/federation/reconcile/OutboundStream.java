@@ -33,6 +33,14 @@ final class OutboundStream implements Connection.Lane {
     private static final int BUILT_EVENT_COST = 2;
     private static final int CHUNK_COST = 30;
 
+    /** Smaller packs gain little. */
+    private static final int MIN_RECOMPRESSED_BYTES = 64 << 10;
+
+    private static final int RECOMPRESSED_BYTES_PER_COST = 16;
+
+    /** At this many bytes a second, recompression takes an eighth of a core, and the CPU limits a heal before the link. */
+    private static final int MAX_RECOMPRESSED_RATE = 2_000_000;
+
     private final RoomReplica replica;
     private final Room room;
     private final RoomLink link;
@@ -210,6 +218,10 @@ final class OutboundStream implements Connection.Lane {
             cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
         }
         if (pendingPack != null) {
+            if (pendingPack.length >= MIN_RECOMPRESSED_BYTES && isLimitedByLink()) {
+                cost += pendingPack.length / RECOMPRESSED_BYTES_PER_COST;
+                pendingPack = PackCodec.recompress(pendingPack);
+            }
             startPack(pendingPack, held, limit);
         }
         if (link.getBudget().recordServed(replica.getNow(), eventCount, room.getLength())) {
@@ -217,6 +229,10 @@ final class OutboundStream implements Connection.Lane {
             connection.chargeOverhead(cost + byteCount / Connection.SENT_BYTES_PER_COST, "repeated history");
         }
         return cost;
+    }
+
+    private boolean isLimitedByLink() {
+        return !connection.getPeer().hasShortRoundTrip() && connection.getWriteRate() < MAX_RECOMPRESSED_RATE;
     }
 
     private boolean canReuse(EncodedPack pack, EventSet held, int limit) {

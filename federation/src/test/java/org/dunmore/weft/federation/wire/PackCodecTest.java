@@ -33,6 +33,17 @@ class PackCodecTest {
     }
 
     @Test
+    void recompressionKeepsThePackAndIsIdempotent() {
+        for (int i = 0; i < 20; i++) {
+            byte[] encoded = PackCodec.encode(WireSamples.drawPack(random, 1 + random.nextInt(300)));
+            byte[] recompressed = PackCodec.recompress(encoded);
+            assertThat(PackCodec.encode(PackCodec.decode(recompressed))).isEqualTo(encoded);
+            assertThat(recompressed.length).isLessThanOrEqualTo(encoded.length);
+            assertThat(PackCodec.recompress(recompressed)).isEqualTo(recompressed);
+        }
+    }
+
+    @Test
     void refusesEventWithFiveThousandParentsWhileDecoding() {
         List<EventId> parents =
                 Stream.generate(() -> WireSamples.drawId(random)).limit(5000).toList();
