@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Reassembles the packs of one subscription and imports them in order. */
 final class InboundStream implements Connection.Lane {
     private static final int STATUS_BYTES = 8;
+
+    /** A usual pack of 4,096 events takes three slices, and its last few events are hashed in the slice that stores it. */
+    private static final int HASHING_SLICE_EVENTS = 1360;
+
     private static final long MAX_SILENCE_MILLIS = 4000;
 
     /** Enough to end a poll, so that sockets and other rooms are served between two slices of a costly pack. */
@@ -118,6 +122,9 @@ final class InboundStream implements Connection.Lane {
             currentImport.abort();
         }
         replica.endAuthorization(this);
+        if (equals(table.hashingStream)) {
+            table.hashingStream = null;
+        }
         currentImport = null;
         return prefix;
     }
@@ -177,10 +184,8 @@ final class InboundStream implements Connection.Lane {
     public long runSlice() {
         InboundStream authorizing = replica.getAuthorizingStream();
         if (authorizing != null && !authorizing.equals(this)) {
-            // The room takes one pack at a time. This turn speeds up the other, at that peer's expense.
-            long borrowedCost = authorizing.runSlice();
-            authorizing.connection.chargeInbound(borrowedCost);
-            return Math.min(borrowedCost, BORROWED_SLICE_COST);
+            // The room takes one pack at a time.
+            return runBorrowedSlice(authorizing);
         }
         Item item = items.element();
         if (item.status != null) {
@@ -195,13 +200,18 @@ final class InboundStream implements Connection.Lane {
         try {
             if (packImport == null || packImport.isAborted()) {
                 replica.endAuthorization(this);
+                InboundStream hashing = table.hashingStream;
+                if (hashing != null && PackCodec.readEventCount(item.bytes) > HASHING_SLICE_EVENTS) {
+                    return runBorrowedSlice(hashing);
+                }
                 cost += item.bytes.length / 100;
                 packImport = replica.startImport(item.bytes);
                 currentImport = packImport;
             }
             PackImport.Resolution resolution = packImport.resolveReferences();
             if (resolution == PackImport.Resolution.INCOMPLETE
-                    || (resolution == PackImport.Resolution.COMPLETE && !replica.authorizeSlice(this, packImport))) {
+                    || (resolution == PackImport.Resolution.COMPLETE
+                            && !(hashSlice(packImport) && replica.authorizeSlice(this, packImport)))) {
                 return cost + packImport.takeCost();
             }
             currentImport = null;
@@ -216,6 +226,25 @@ final class InboundStream implements Connection.Lane {
         cost += packImport == null ? PackCodec.MAX_BYTES / 1000 : packImport.takeCost();
         connection.chargeOverhead(cost, "unusable packs");
         return cost;
+    }
+
+    /** Speeds up the pack that this stream waits for, at the expense of that pack's peer. */
+    private static long runBorrowedSlice(InboundStream other) {
+        long borrowedCost = other.runSlice();
+        other.connection.chargeInbound(borrowedCost);
+        return Math.min(borrowedCost, BORROWED_SLICE_COST);
+    }
+
+    /** Returns whether the pack may go on to {@link RoomReplica#authorizeSlice}, which hashes any remainder. */
+    private boolean hashSlice(PackImport packImport) {
+        if (table.hashingStream != null && !equals(table.hashingStream)) {
+            return true;
+        }
+        table.hashingStream = null;
+        if (!packImport.hashEvents(HASHING_SLICE_EVENTS)) {
+            table.hashingStream = this;
+        }
+        return table.hashingStream == null;
     }
 
     private ByteWriter startPartialPack(PackChunk chunk) {

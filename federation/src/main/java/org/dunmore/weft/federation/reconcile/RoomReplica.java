@@ -31,7 +31,6 @@ public final class RoomReplica {
     static final long BUSY_INTERVAL_MILLIS = 250;
 
     private static final long IDLE_INTERVAL_MILLIS = 30_000;
-    private static final int HASHING_SLICE_EVENTS = 1360;
     private static final long AUTHORIZATION_SLICE_WORK = 20_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
@@ -63,7 +62,6 @@ public final class RoomReplica {
     /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
     private @Nullable InboundStream authorizingStream;
 
-    private @Nullable InboundStream hashingStream;
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
 
@@ -257,11 +255,6 @@ public final class RoomReplica {
      */
     boolean authorizeSlice(InboundStream stream, PackImport packImport) {
         if (authorizingStream == null) {
-            // Only one pack of a room is hashed in slices, which bounds the decoded packs in the heap.
-            hashingStream = hashingStream == null ? stream : hashingStream;
-            if (stream.equals(hashingStream) && !packImport.hashEvents(HASHING_SLICE_EVENTS)) {
-                return false;
-            }
             packImport.verify();
             ownForkCount = packImport.countForks(stream.link.getPeer().getName());
             if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
@@ -278,7 +271,6 @@ public final class RoomReplica {
     }
 
     void endAuthorization(InboundStream stream) {
-        hashingStream = stream.equals(hashingStream) ? null : hashingStream;
         if (stream.equals(authorizingStream)) {
             authorizingStream = null;
             while (!waitingSends.isEmpty()) {

@@ -20,6 +20,10 @@ final class StreamTable {
     /** Beyond this, the stream that buffers the most is restarted. */
     private static final int MAX_BUFFERED_BYTES = 24 << 20;
 
+    /** The one stream whose large pack is decoded and partly hashed. More would overflow the young generation. */
+    @Nullable
+    InboundStream hashingStream;
+
     private final Scheduler scheduler;
     private final Int2ObjectMap<InboundStream> streams = new Int2ObjectOpenHashMap<>();
     private final LongSet reassemblingConnections = new LongOpenHashSet();

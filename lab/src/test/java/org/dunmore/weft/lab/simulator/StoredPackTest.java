@@ -65,6 +65,22 @@ class StoredPackTest {
         assertThat(fixture.getRoom(2).getLength()).isEqualTo(lengthAfterBan);
     }
 
+    @Test
+    void largePacksOfSeveralRoomsArriveTogether() {
+        Simulation simulation = fixture.simulation();
+        Fixture other = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
+        fixture.split(0);
+        fixture.sendMessages(1, 9000);
+        other.sendMessages(2, 9000);
+        simulation.runFor(20_000);
+
+        fixture.getNetwork().heal();
+
+        fixture.awaitConvergence(0, 1, 2);
+        other.awaitConvergence(0, 1, 2);
+        assertThat(fixture.getServer(0).getNode().getSuspensions()).isEmpty();
+    }
+
     private long countCutBytes() {
         return fixture.getNetwork()
                 .countBytes(List.of(fixture.getServer(0)), fixture.simulation().selectServers(1, 2));
