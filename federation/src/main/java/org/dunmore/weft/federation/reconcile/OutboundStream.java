@@ -34,7 +34,7 @@ final class OutboundStream implements Connection.Lane {
     private static final int CHUNK_COST = 30;
 
     /** Smaller packs gain little. */
-    private static final int MIN_RECOMPRESSED_BYTES = 64 << 10;
+    private static final int MIN_RECOMPRESSED_COUNT = MAX_TARGET_COUNT / 2;
 
     private static final int RECOMPRESSED_BYTES_PER_COST = 16;
 
@@ -218,7 +218,7 @@ final class OutboundStream implements Connection.Lane {
             cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
         }
         if (pendingPack != null) {
-            if (pendingPack.length >= MIN_RECOMPRESSED_BYTES && isLimitedByLink()) {
+            if (eventCount >= MIN_RECOMPRESSED_COUNT && isLimitedByLink()) {
                 cost += pendingPack.length / RECOMPRESSED_BYTES_PER_COST;
                 pendingPack = PackCodec.recompress(pendingPack);
             }
