@@ -6,7 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.lang.ref.Cleaner;
 
-/** Length-prefixed blocks that are zstd-compressed where that makes them shorter. Not thread-safe. */
+/** Length-prefixed blocks that are zstd-compressed where that makes them shorter. Thread-safe. */
 public final class Compression {
     private static final int MAX_HEADER_BYTES = 10;
     private static final Cleaner CLEANER = Cleaner.create();

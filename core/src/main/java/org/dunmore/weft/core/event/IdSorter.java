@@ -31,6 +31,7 @@ final class IdSorter {
 
     private void distributeIds(EventId[] ids) {
         int[] offsets = bucketOffsets;
+        // C1 compiles Arrays.fill to a loop, and a copy to vector instructions.
         System.arraycopy(EMPTY_BUCKETS, 0, offsets, 0, offsets.length);
         EventId[] unsorted = new EventId[ids.length];
         System.arraycopy(ids, 0, unsorted, 0, ids.length);

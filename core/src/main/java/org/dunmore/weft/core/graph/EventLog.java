@@ -58,8 +58,9 @@ final class EventLog {
     StoredEvent getEvent(int position) {
         Objects.checkIndex(position, length);
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment =
-                position >= length - tail.rowCount ? tail : caches.segments().find(roomNumber, position - rowIndex);
+        Segment segment = position >= length - tail.rowCount
+                ? tail
+                : caches.segments().findSegment(roomNumber, position - rowIndex);
         if (segment == null) {
             byte[] row = caches.rows().get(roomNumber, position);
             if (row != null) {
@@ -73,8 +74,9 @@ final class EventLog {
     /** Keeps a row that later events are likely to cite, so that reading it then does not load its whole segment. */
     void retainRow(int position) {
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment =
-                position >= length - tail.rowCount ? tail : caches.segments().find(roomNumber, position - rowIndex);
+        Segment segment = position >= length - tail.rowCount
+                ? tail
+                : caches.segments().findSegment(roomNumber, position - rowIndex);
         if (segment != null) {
             caches.rows().put(roomNumber, position, segment.copyRow(rowIndex));
         }

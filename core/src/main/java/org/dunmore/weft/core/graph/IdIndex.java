@@ -20,20 +20,25 @@ final class IdIndex {
     static final int RING_SIZE = 16 * GENERATION_SIZE;
     private static final int BUCKET_COUNT = 256;
     private static final int ENTRY_BYTES = 8;
+    private static final int OFFSET_BITS = 14;
+    private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
     private final KeyValueStore store;
     private final int roomNumber;
     private final EventLog log;
 
+    /** Full generations in the slots that they had. An entry is 18 bits of the ID, then 1 + the offset. */
+    private final SizedCache<int[]> fullTables;
+
     // Open addressing. An entry is 40 bits of the ID, then 1 + the offset in the generation; 0 is a free slot.
     private long[] currentTable = new long[16];
-    private long[] previousTable = new long[1];
     private int generationStart;
 
-    IdIndex(KeyValueStore store, int roomNumber, EventLog log, int generationStart) {
+    IdIndex(KeyValueStore store, int roomNumber, EventLog log, SizedCache<int[]> fullTables, int generationStart) {
         this.store = store;
         this.roomNumber = roomNumber;
         this.log = log;
+        this.fullTables = fullTables;
         this.generationStart = generationStart;
     }
 
@@ -53,8 +58,15 @@ final class IdIndex {
 
     /** Returns the position of {@code id} if it is among the newest events, else -1, without a scan of the store. */
     int findRecentPosition(EventId id) {
-        int position = probeTable(currentTable, generationStart, id);
-        return position >= 0 ? position : probeTable(previousTable, generationStart - GENERATION_SIZE, id);
+        int position = probeCurrentTable(id);
+        for (int start = generationStart - GENERATION_SIZE; position < 0 && start >= 0; start -= GENERATION_SIZE) {
+            int[] table = fullTables.peek(roomNumber, start);
+            if (table == null) {
+                break;
+            }
+            position = probeFullTable(table, start, id);
+        }
+        return position;
     }
 
     /** Returns the position of {@code id} if it is in a stored generation, else -1. */
@@ -83,11 +95,24 @@ final class IdIndex {
         return position[0];
     }
 
-    private int probeTable(long[] table, int startPosition, EventId id) {
+    private int probeFullTable(int[] table, int startPosition, EventId id) {
+        int fingerprint = (int) getPrefix(id);
+        int mask = table.length - 1;
+        for (int slot = fingerprint & mask; table[slot] != 0; slot = (slot + 1) & mask) {
+            int position = startPosition + (table[slot] & OFFSET_MASK) - 1;
+            if ((table[slot] ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id)) {
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    private int probeCurrentTable(EventId id) {
+        long[] table = currentTable;
         long prefix = getPrefix(id);
         int mask = table.length - 1;
         for (int slot = (int) prefix & mask; table[slot] != 0; slot = (slot + 1) & mask) {
-            int position = startPosition + getOffset(table[slot]);
+            int position = generationStart + getOffset(table[slot]);
             if (table[slot] >>> 24 == prefix && hasId(position, id)) {
                 return position;
             }
@@ -107,8 +132,12 @@ final class IdIndex {
     private void storeGeneration() {
         ByteWriter[] buckets = new ByteWriter[BUCKET_COUNT];
         Arrays.setAll(buckets, _ -> new ByteWriter(384));
-        for (long entry : currentTable) {
+        int[] fullTable = new int[currentTable.length];
+        for (int slot = 0; slot < fullTable.length; slot++) {
+            long entry = currentTable[slot];
             if (entry != 0) {
+                currentTable[slot] = 0;
+                fullTable[slot] = ((int) (entry >>> 24) & ~OFFSET_MASK) | (getOffset(entry) + 1);
                 buckets[(int) (entry >>> 56)]
                         .writeInt((int) (entry >>> 24))
                         .writeInt(generationStart + getOffset(entry));
@@ -119,8 +148,7 @@ final class IdIndex {
                     Table.ID_INDEX.createKey(roomNumber, bucket, generationStart % RING_SIZE),
                     buckets[bucket].toByteArray());
         }
-        previousTable = currentTable;
-        currentTable = new long[previousTable.length];
+        fullTables.put(roomNumber, generationStart, fullTable);
         generationStart += GENERATION_SIZE;
         if (generationStart % RING_SIZE == 0) {
             IntStream.range(0, BUCKET_COUNT).forEach(this::splitBucket);

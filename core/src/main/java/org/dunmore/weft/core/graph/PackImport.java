@@ -52,7 +52,7 @@ public final class PackImport {
     private final RoomRegistry registry;
     private final Room room;
     private final Pack pack;
-    private final TrustRoot trustRoot;
+    private final PackCertificates certificates;
     private final int externalCount;
 
     // Indexed by reference.
@@ -67,7 +67,6 @@ public final class PackImport {
     private final PackOrigin[] origins;
 
     private final Map<ServerKey, PackOrigin> originsByKey = new HashMap<>();
-    private final Map<ServerKey, ServerCertificate> certificates = new HashMap<>();
     private final IntArrayList duplicatePositions = new IntArrayList();
     private int weight;
     private final List<NewRow> rows = new ArrayList<>();
@@ -102,7 +101,7 @@ public final class PackImport {
         this.registry = registry;
         this.room = room;
         this.pack = pack;
-        this.trustRoot = trustRoot;
+        certificates = new PackCertificates(room.getChains(), pack.certificates(), trustRoot);
         externalCount = pack.externalIds().size();
         events = new Event[pack.entries().size()];
         ids = pack.externalIds().toArray(new EventId[externalCount + events.length]);
@@ -273,7 +272,7 @@ public final class PackImport {
 
     /** Returns the work since the last call, in units of about a microsecond. */
     public long takeCost() {
-        long takenCost = cost;
+        long takenCost = cost + 2L * SIGNATURE_COST * certificates.takeVerifiedCount();
         cost = 0;
         return takenCost;
     }
@@ -477,34 +476,8 @@ public final class PackImport {
     private ServerCertificate getCertificate(int index) {
         PackOrigin origin = origins[index];
         if (origin.certificate == null) {
-            origin.certificate = findCertificate(events[index].origin());
+            origin.certificate = certificates.getCertificate(events[index].origin());
         }
         return origin.certificate;
-    }
-
-    private ServerCertificate findCertificate(ServerKey key) {
-        ServerCertificate certificate = certificates.get(key);
-        if (certificate == null) {
-            Origin origin = room.getChains().findOrigin(key);
-            if (origin != null) {
-                certificates.put(key, origin.getCertificate());
-            } else {
-                Set<ServerKey> certifiedKeys = new HashSet<>();
-                for (byte[] encoded : pack.certificates()) {
-                    cost += 2 * SIGNATURE_COST;
-                    ServerCertificate verified = trustRoot.verify(encoded);
-                    if (!certifiedKeys.add(verified.key())) {
-                        throw new MalformedDataException("pack has two certificates for origin " + verified.key());
-                    }
-                    Origin known = room.getChains().findOrigin(verified.key());
-                    certificates.putIfAbsent(verified.key(), known != null ? known.getCertificate() : verified);
-                }
-            }
-            certificate = certificates.get(key);
-        }
-        if (certificate == null) {
-            throw new MalformedDataException("pack has no certificate for origin " + key);
-        }
-        return certificate;
     }
 }

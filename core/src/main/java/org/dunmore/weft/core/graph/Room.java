@@ -41,7 +41,7 @@ public final class Room {
         chains = new Chains(store, number);
         stateGraph = new StateGraph(store, number);
         int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
-        idIndex = new IdIndex(store, number, log, checkpoint);
+        idIndex = new IdIndex(store, number, log, registry.caches.idTables(), checkpoint);
         for (int position = checkpoint; position < log.getLength(); position++) {
             StoredEvent event = log.getEvent(position);
             chains.replayRow(event, log);
@@ -82,18 +82,11 @@ public final class Room {
     }
 
     /**
-     * Like {@link #findPosition(EventId)}, but without a scan of the index: it finds the last 8,192 events and recent
-     * signed ones. Live events cite signed events, which in a heal soon lie far behind the end of the log.
+     * Like {@link #findPosition(EventId)}, but without a scan of the store. It finds the events among the last 390,000 or
+     * so that this process appended to any room, which in a heal live events cite at random.
      */
     public int findRecentPosition(EventId eventId) {
-        int position = idIndex.findRecentPosition(eventId);
-        Integer signedPosition =
-                position >= 0 ? null : registry.caches.signedPositions().get(number, getCacheKey(eventId));
-        return signedPosition != null && getEvent(signedPosition).getId().equals(eventId) ? signedPosition : position;
-    }
-
-    private static int getCacheKey(EventId eventId) {
-        return (int) (eventId.word0() >>> 33);
+        return idIndex.findRecentPosition(eventId);
     }
 
     void retainEvent(int position) {
@@ -218,9 +211,6 @@ public final class Room {
         log.appendRow(row, branch, cutPoint);
         chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
         idIndex.add(event.id(), position);
-        if (row.signature() != null) {
-            registry.caches.signedPositions().put(number, getCacheKey(event.id()), position);
-        }
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();
         }

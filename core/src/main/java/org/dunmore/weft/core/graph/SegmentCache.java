@@ -21,7 +21,7 @@ final class SegmentCache {
     private int lastStartPosition;
 
     @Nullable
-    Segment find(int roomNumber, int startPosition) {
+    Segment findSegment(int roomNumber, int startPosition) {
         if (lastFound == null || lastStartPosition != startPosition || lastRoomNumber != roomNumber) {
             Segment segment = loaded.get(roomNumber, startPosition);
             lastFound = segment != null ? segment : sealed.get(roomNumber, startPosition);

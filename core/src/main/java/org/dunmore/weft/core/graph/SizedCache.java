@@ -20,6 +20,11 @@ public final class SizedCache<V> {
         return values.getAndMoveToLast(toKey(roomNumber, position));
     }
 
+    /** Like {@link #get}, but does not postpone the value's eviction. */
+    public @Nullable V peek(int roomNumber, int position) {
+        return values.get(toKey(roomNumber, position));
+    }
+
     public void put(int roomNumber, int position, V value) {
         V replaced = values.putAndMoveToLast(toKey(roomNumber, position), value);
         totalBytes += sizeFunction.applyAsInt(value) - (replaced == null ? 0 : sizeFunction.applyAsInt(replaced));

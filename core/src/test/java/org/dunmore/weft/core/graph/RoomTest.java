@@ -34,6 +34,12 @@ class RoomTest {
             assertThat(west.getRoom(roomId).getTipIds()).containsExactly(ids.getLast());
         }
         east.pullFrom(west, roomId, 3000);
+        for (EventId id : ids) {
+            Room room = east.getRoom(roomId);
+            assertThat(room.getEvent(room.findRecentPosition(id)).getId()).isEqualTo(id);
+        }
+        assertThat(east.getRoom(roomId).findRecentPosition(new EventId(1, 2, 3, 4)))
+                .isEqualTo(-1);
         east.restart(east.store);
         for (TestServer server : List.of(west, east)) {
             Room room = server.getRoom(roomId);
