@@ -256,8 +256,17 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public boolean isCatchingUp() {
-        return replicator.getReplicas().stream().anyMatch(RoomReplica::isCatchingUp);
+    public CatchUpState getCatchUpState() {
+        CatchUpState state = CatchUpState.NONE;
+        for (RoomReplica replica : replicator.getReplicas()) {
+            if (replica.isCatchingUp()) {
+                if (replica.hasQueuedPacks()) {
+                    return CatchUpState.IMPORTING;
+                }
+                state = CatchUpState.RECEIVING;
+            }
+        }
+        return state;
     }
 
     @Override

@@ -53,13 +53,22 @@ public interface RoomGateway {
      */
     CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
 
-    /** Returns whether a large gap is arriving in any room, so that bulk work for clients should leave it the CPU. */
-    boolean isCatchingUp();
+    /** Returns how much of the CPU large gaps need now, so that bulk work for clients can leave it to them. */
+    CatchUpState getCatchUpState();
 
     RoomStatus getRoomStatus(RoomId roomId);
 
     /** Asks the reachable member servers whether they hold an event, and counts those that do, this one included. */
     CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId);
+
+    /** The catch-ups of all rooms together. */
+    enum CatchUpState {
+        NONE,
+        /** A large gap is arriving, and all of its packs so far are imported. */
+        RECEIVING,
+        /** Packs of a large gap wait for the CPU. */
+        IMPORTING
+    }
 
     /**
      * A room's replication as this server sees it. Other servers' claims go into it unverified.

@@ -344,7 +344,7 @@ public final class RoomReplica {
         return inboundStreams.stream().anyMatch(stream -> !stream.isCaughtUp());
     }
 
-    boolean hasQueuedPacks() {
+    public boolean hasQueuedPacks() {
         for (InboundStream stream : inboundStreams) {
             if (stream.hasWork() && stream.isProgressing() && !stream.connection.isThrottled()) {
                 return true;

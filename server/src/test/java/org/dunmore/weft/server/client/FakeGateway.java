@@ -83,8 +83,8 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public boolean isCatchingUp() {
-        return false;
+    public CatchUpState getCatchUpState() {
+        return CatchUpState.NONE;
     }
 
     @Override

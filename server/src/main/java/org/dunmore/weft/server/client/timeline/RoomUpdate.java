@@ -98,16 +98,21 @@ final class RoomUpdate {
                 : UnreadCount.countFromLog(reader, readPosition, startPosition);
         int endPosition = Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
         int position = startPosition;
+        // Without any share of the response, a long backlog does not advance, and so stays at a chunk boundary.
+        endPosition =
+                maxBytes == 0 && endPosition - startPosition > RenderCache.CHUNK_LENGTH ? startPosition : endPosition;
         while (position < endPosition) {
             if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
                 position += RenderCache.CHUNK_LENGTH;
             } else {
                 addEvent(position++);
             }
-            boolean isBoundary =
-                    position % RenderCache.CHUNK_LENGTH == 0 && position - startPosition >= RenderCache.CHUNK_LENGTH;
-            if (byteCount > 2 * maxBytes
-                    || (isBoundary && (byteCount > maxBytes || System.nanoTime() - deadlineNanos > 0))) {
+            boolean isBoundary = position % RenderCache.CHUNK_LENGTH == 0;
+            boolean isLate = isBoundary
+                    && position - startPosition >= RenderCache.CHUNK_LENGTH
+                    && System.nanoTime() - deadlineNanos > 0;
+
+            if (byteCount > 2 * maxBytes || isLate || (isBoundary && byteCount > maxBytes)) {
                 break;
             }
         }
@@ -150,11 +155,13 @@ final class RoomUpdate {
 
     /** Renders up to {@code maxBytes} of the next page in the background, while the client reads this one. */
     void prefetchNextPage(int maxBytes) {
-        if (!chunks.isEmpty()) {
-            TimelineServices services = reader.services();
-            services.chunkCache()
-                    .prefetchChunks(services.workQueue(), reader.view(), options.coding(), cursor.position(), maxBytes);
-        }
+        TimelineServices services = reader.services();
+        services.chunkCache()
+                .prefetchChunks(services.workQueue(), reader.view(), options.coding(), cursor.position(), maxBytes);
+    }
+
+    boolean hasChunks() {
+        return !chunks.isEmpty();
     }
 
     RoomCursor getCursor() {

@@ -124,8 +124,9 @@ final class SyncBatch {
     void prefetchNextPages() {
         if (hasBacklog) {
             services.pageSizes().recordPage(viewer, byteCount);
-            List<RoomUpdate> updates =
-                    joinedRooms.stream().filter(RoomUpdate::hasBacklog).toList();
+            List<RoomUpdate> updates = joinedRooms.stream()
+                    .filter(update -> update.hasChunks() && update.hasBacklog())
+                    .toList();
             updates.forEach(update -> update.prefetchNextPage(maxPageBytes / updates.size()));
         }
     }
@@ -224,7 +225,7 @@ final class SyncBatch {
             int freeBytes = Math.max(0, maxPageBytes - byteCount);
             update.readPage(
                     page.cursor,
-                    Math.max(freeBytes / remainingCount--, Math.min(freeBytes, RoomUpdate.TYPICAL_CHUNK_BYTES)),
+                    freeBytes == 0 ? 0 : Math.max(freeBytes / remainingCount--, RoomUpdate.TYPICAL_CHUNK_BYTES),
                     startNanos + WorkQueue.TURN_NANOS,
                     since.replayTimestamp() > 0);
             update.readUserData(page.streamPosition);

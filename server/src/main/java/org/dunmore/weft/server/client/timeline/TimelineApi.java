@@ -28,7 +28,7 @@ public final class TimelineApi {
     public TimelineApi(ServerContext context, UserDataSource userData) {
         RoomRegistry rooms = context.rooms();
         ViewRegistry views = new ViewRegistry(context.store(), rooms);
-        WorkQueue workQueue = new WorkQueue(context.eventLoop(), context.gateway()::isCatchingUp);
+        WorkQueue workQueue = new WorkQueue(context.eventLoop(), context.gateway()::getCatchUpState);
         services = new TimelineServices(
                 rooms,
                 views,

@@ -4,8 +4,8 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.dunmore.weft.federation.RoomGateway;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,24 +15,24 @@ import org.jspecify.annotations.Nullable;
 final class WorkQueue {
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** During a catch-up, bulk tasks pause for this multiple of their time: servers further down wait for this one. */
-    private static final int CATCH_UP_PAUSE_FACTOR = 6;
+    /** While a gap arrives, bulk tasks pause for this multiple of their time: other servers may share the host's cores. */
+    private static final int RECEIVING_PAUSE_FACTOR = 6;
 
-    /** A turn in a catch-up is longer than {@link #TURN_NANOS} if imports have extended the pause before it. */
-    private static final long MAX_CATCH_UP_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    /** While packs wait for the CPU, the time of bulk tasks adds to the heal time of every server further down. */
+    private static final int IMPORTING_PAUSE_FACTOR = 30;
+
+    /** Bounds the delay of a client's other rooms, which share a response with its backlog. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final EventLoop eventLoop;
     private final ArrayDeque<Runnable> liveTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> bulkTasks = new ArrayDeque<>();
-    private final BooleanSupplier catchingUp;
+    private final Supplier<RoomGateway.CatchUpState> catchUpState;
     private boolean scheduled;
     private boolean bulkPaused;
 
-    /** The time that the next turn of bulk tasks may take. */
-    private long bulkTurnNanos = TURN_NANOS;
-
-    WorkQueue(EventLoop eventLoop, BooleanSupplier catchingUp) {
-        this.catchingUp = catchingUp;
+    WorkQueue(EventLoop eventLoop, Supplier<RoomGateway.CatchUpState> catchUpState) {
+        this.catchUpState = catchUpState;
         this.eventLoop = eventLoop;
     }
 
@@ -76,7 +76,7 @@ final class WorkQueue {
 
     private void runTurn() {
         try {
-            runTasks(liveTasks, TURN_NANOS);
+            runTasks(liveTasks);
             if (!bulkPaused && !bulkTasks.isEmpty()) {
                 runBulkTasks();
             }
@@ -90,28 +90,28 @@ final class WorkQueue {
 
     private void runBulkTasks() {
         long startNanos = System.nanoTime();
-        runTasks(bulkTasks, bulkTurnNanos);
-        bulkTurnNanos = TURN_NANOS;
-        if (catchingUp.getAsBoolean()) {
+        runTasks(bulkTasks);
+        long turnNanos = System.nanoTime() - startNanos;
+        long pauseNanos = switch (catchUpState.get()) {
+            case NONE -> 0;
+            case RECEIVING -> RECEIVING_PAUSE_FACTOR * turnNanos;
+            case IMPORTING -> IMPORTING_PAUSE_FACTOR * turnNanos;
+        };
+        if (pauseNanos > 0) {
             bulkPaused = true;
-            long endNanos = System.nanoTime();
             var _ = eventLoop.schedule(
-                    () -> resumeBulkTasks(endNanos),
-                    CATCH_UP_PAUSE_FACTOR * (endNanos - startNanos),
-                    TimeUnit.NANOSECONDS);
+                    this::resumeBulkTasks, Math.min(pauseNanos, MAX_PAUSE_NANOS), TimeUnit.NANOSECONDS);
         }
     }
 
-    private void resumeBulkTasks(long pauseStartNanos) {
+    private void resumeBulkTasks() {
         bulkPaused = false;
-        bulkTurnNanos = Math.clamp(
-                (System.nanoTime() - pauseStartNanos) / CATCH_UP_PAUSE_FACTOR, TURN_NANOS, MAX_CATCH_UP_TURN_NANOS);
         scheduleTurn();
     }
 
-    private static void runTasks(ArrayDeque<Runnable> tasks, long turnNanos) {
+    private static void runTasks(ArrayDeque<Runnable> tasks) {
         long startNanos = System.nanoTime();
-        while (!tasks.isEmpty() && System.nanoTime() - startNanos < turnNanos) {
+        while (!tasks.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS) {
             tasks.remove().run();
         }
     }
