@@ -14,6 +14,8 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.wire.Message;
@@ -231,6 +233,41 @@ class MembershipTest {
         assertThat(fixture.listEventIds(1)).contains(firstKick, secondKick);
         assertThat(fixture.getMembership(1, 1)).isEqualTo(Membership.LEAVE);
         assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    /** The demotion outranks the demoted moderator's concurrent ban, whichever two servers meet first. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 2"})
+    void concurrentBansAndDemotionsEndInOneStateAndHistory(int firstIndex, int secondIndex) {
+        Fixture fixture = Fixture.create(3);
+        Simulation simulation = fixture.simulation();
+        RoomId roomId = fixture.roomId();
+        SimulatedUser firstTarget = fixture.getServer(0).getUser("target");
+        SimulatedUser secondTarget = fixture.getServer(1).getUser("target");
+        simulation.await(firstTarget.join(roomId));
+        simulation.await(secondTarget.join(roomId));
+        simulation.await(
+                fixture.getUser(0).setPowerLevels(roomId, Map.of(fixture.getUser(1), 50, fixture.getUser(2), 50)));
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.split(0);
+        fixture.split(1);
+        simulation.await(fixture.getUser(0).setPowerLevels(roomId, Map.of(fixture.getUser(2), 50)));
+        simulation.await(fixture.getUser(1).setMembership(roomId, firstTarget, "ban"));
+        simulation.await(fixture.getUser(2).setMembership(roomId, secondTarget, "ban"));
+        List<EventId> messages = List.of(
+                simulation.await(firstTarget.sendMessage(roomId)), simulation.await(secondTarget.sendMessage(roomId)));
+        fixture.getNetwork().heal(simulation.selectServers(firstIndex), simulation.selectServers(secondIndex));
+        fixture.awaitConvergence(firstIndex, secondIndex);
+        fixture.sendMessage(secondIndex);
+        fixture.getNetwork().heal();
+
+        // This also compares the servers' states, and their shown events in order.
+        fixture.awaitConvergence(0, 1, 2);
+        Room room = fixture.getRoom(1);
+        assertThat(room.getCurrentState().getMembership(firstTarget.id())).isEqualTo(Membership.JOIN);
+        assertThat(room.getCurrentState().getMembership(secondTarget.id())).isEqualTo(Membership.BAN);
+        assertThat(messages)
+                .allMatch(id -> fixture.getServer(1).getProcess().getView(room).isShownInFull(room.findPosition(id)));
     }
 
     /** Row 14 of the Matrix bug table: whatever the arrival order, a user who left stays out and a rank stays. */
