@@ -79,3 +79,20 @@ pack was authorized in one slice, so fair queueing acted only afterwards.
 Refusing costly packs would break convergence, because an honest server that writes during a catch-up produces the same shape. The fix is
 to authorize a pack in slices while the room's appends wait. That is now built, with slices of 20 ms of counted work. Readers reach the state graph only
 through stored frontiers, and any other writer aborts the import, which then starts over. The attacked room itself still waits.
+
+## Retained heap under fork floods
+
+The heap's growth, in the table above, included the simulated disks and the attacker, and depended on the collector. `RetainedSize` instead walks the object graph from one honest node,
+stops at the simulator's classes, and estimates the JDK's containers. It gives the same figure in every run, so `ForkFloodTest` can bound it: growth of 4 MiB for a lone attacker, and 24 MiB
+through a relay. `AttackBenchmark 1`, the largest honest node at the end of the 60 s:
+
+| Attack | Events | Branches | Most tips | Resolution, ms | Delivery, ms | Retained MiB |
+|---|---|---|---|---|---|---|
+| None | 297 | 8 | 7 | 0 | 200 | 0.45 |
+| Messages, alone | 2,288 | 163 | 7 | 0 | 200 | 1.86 |
+| State events, alone | 2,288 | 163 | 7 | 19 | 200 | 2.72 |
+| Messages, relayed | 15,964 | 10,051 | 7 | 0 | 10,710 | 10.50 |
+| State events, relayed | 15,939 | 10,046 | 7 | 919 | 10,920 | 16.17 |
+
+Part of that is caches, which are bounded. Branches and state events are not: colluders can add them for as long as they keep their keys. The worst delivery through a relay had been 4,620 ms
+before the changes for congested links; I did not trace the difference.

@@ -97,3 +97,37 @@ The first three are a conflict between P4 and the 300 bit/s that a metered serve
 At d86e449, **99,995 passed**, again with no safety failure. Three fixes preceded it. A metered server now probes failed neighbors again, and audits
 small rooms every 12 s while it stores events, which costs it up to 2 kbit/s then and nothing when idle. A wiped server behind NAT repeats its call until each
 server has answered. A join returns to a named source that has become reachable. The five remaining seeds all concern a removed server, and were not traced.
+
+## The five seeds
+
+| Seeds | Root cause | Fix |
+|---|---|---|
+| 24318, 43229, 57726 | A removed server's neighbors could not prove the removal and stayed silent. It then tried one random member in 16 s or more | `RemovalHint` names the writer; `RemovalSearch` dials it, then every member |
+| 33199 | A server that left stopped offering after one receipt, which came from a withholding member | Three receipts |
+| 52893 | The check was wrong. A wiped server behind NAT had no address for the member, and its only seed died before the directory arrived | Such a server is not in contact |
+
+I considered making every removal provable instead, by keeping the signatures on its past in packs. The builder would need that past for every state event that
+can end a join, which is any of them (see below), in the main job's hottest loop. Not built.
+
+## Review of the exemptions
+
+The reviewer had not written the simulator. Each check was tightened as far as the promises go, and run on 4,000 to 20,000 seeds.
+
+| Check as it was | Verdict | What the stricter check found |
+|---|---|---|
+| Durability was not checked once the origin had stopped | Too wide; now only an event that survived a crash is exempt | Nothing |
+| A left server's last event counted as handed over to any server, and only under its present key | Hid faults | 33199's cause; no hand-over after a key replacement |
+| A server behind NAT had to dial only for a room that it had lost | Hid a fault | It never retried a non-member after one failed dial, so it missed joins and invites for good (2 in 4,000) |
+| Any request of a server outside the room was exempt without a limit if a hostile server existed | Hid faults | A send waited as long as a join did (3 in 4,000). A join never asked a named server again |
+| Sends were timed from 35 s after a start | Too wide; now 2 s | Nothing |
+| Rights: only a pack's last event, only against the last state event | Too weak | Nothing. I first allowed only the past of member, join rule and power events; seed 36505 showed a topic that ends a join, by bringing an older join rule into a resolution |
+| Unprovable removals | Sound, since the rule is for pairs: any member in contact that can prove it must | |
+| Withholding from a removed server | Sound | |
+
+`simulate` also reported "0 passed, 0 failed" and exit code 0 if a run failed in its constructor.
+
+**The planted bug that was missed.** The guess above was right in effect: in small federations the members connect to a server that has left anyway, and fetch what it announces.
+Requiring a receipt catches it: 17 failures in 1,000 seeds, of which 3 also failed without the bug. Those were real. A server that left before it knew of any member, that declined an
+invite, or that recovered its own leave after a wipe never offered its events. `RemovalTest.lastEventsArriveAfterARestart` shows the effect itself, and fails with the bug.
+
+Each scripted regression test in `RemovalTest`, `WithheldLeaveTest` and `HostileJoinSourceTest` was run with its fix removed, and failed.

@@ -27,8 +27,6 @@ import org.dunmore.weft.federation.wire.PackCodec;
 
 /** Checks how honest servers treat their peers: what they let them read, and whom they throttle. */
 final class PeerChecker implements Simulation.FrameListener {
-    private static final Set<String> REMOVING_TYPES =
-            Set.of(EventTypes.MEMBER, EventTypes.JOIN_RULES, EventTypes.POWER_LEVELS);
 
     private record StreamKey(SimulatedServer source, SimulatedServer subscriber, int streamId) {}
 
@@ -100,7 +98,7 @@ final class PeerChecker implements Simulation.FrameListener {
         return !suspension.evidence().startsWith("delivered");
     }
 
-    /** A server without a right is sent only the past of events that can end a join, and only if it ever had one. */
+    /** A server without a right is sent only the past of state events, any of which can end a join, and only if it ever joined. */
     private static void checkReadRight(
             SimulatedServer source, SimulatedServer target, Message.Subscribe subscribe, byte[] pack) {
         Room room = source.findRoom(subscribe.roomId());
@@ -120,8 +118,7 @@ final class PeerChecker implements Simulation.FrameListener {
         EventSet permitted = EventSet.computeCausalPast(
                 room,
                 stateEvents.stream()
-                        .filter(event -> hasJoined
-                                && REMOVING_TYPES.contains(event.getBody().type()))
+                        .filter(_ -> hasJoined)
                         .mapToInt(StoredEvent::getPosition)
                         .toArray());
         Set<EventKey> permittedKeys = events.stream()

@@ -117,6 +117,22 @@ class DiskLossTest {
         assertThat(countBranches(fixture, 0, 2)).isEqualTo(1);
     }
 
+    /** The only other member cannot dial the wiped server, and does not answer that server's first call. */
+    @Test
+    void emptyDiskBehindNatRecoversARoomFromAMeteredMember() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getServer(0).setMetered(true);
+        simulation.getServer(1).setBehindNat(true);
+        simulation.getServer(1).setSeeds(simulation.selectServers(2));
+        Fixture fixture = Fixture.create(simulation, 2);
+        fixture.split(0);
+        fixture.restart(1, SimulatedServer::wipeDisk);
+        simulation.runFor(120_000);
+        fixture.getNetwork().heal();
+
+        fixture.awaitConvergence(0, 1);
+    }
+
     /** Rows 15 and 17: events of a replaced key stay valid, for their own server on an empty disk too. */
     @Test
     void emptyDiskWithNewKeyRecoversEventsOfOldKey() {

@@ -15,16 +15,6 @@ class RandomRunTest {
                 .isZero();
     }
 
-    /** Metered servers with hostile neighbors, a wiped server behind NAT, and a join whose honest source returns. */
-    @Test
-    void keepsPromisesForSeedsThatOnceFailed() {
-        for (long seed : new long[] {696, 41998, 90477, 93499, 56076}) {
-            assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", seed + "-" + seed))
-                    .as("seed %d", seed)
-                    .isZero();
-        }
-    }
-
     @Test
     void seedDeterminesEveryFrame() {
         for (long seed = 1; seed <= 20; seed++) {

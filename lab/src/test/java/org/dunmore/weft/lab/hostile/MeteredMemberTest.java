@@ -1,0 +1,40 @@
+package org.dunmore.weft.lab.hostile;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Test;
+
+class MeteredMemberTest {
+    private static final int METERED_INDEX = 4;
+
+    @Test
+    void deliversPastThreeWithholdingMembers() {
+        AttackFixture fixture = new AttackFixture(
+                1,
+                5,
+                IntStream.of(1, 2, 3)
+                        .mapToObj(index -> new AttackFixture.Attacker(index, Behavior.WITHHOLD))
+                        .toList());
+        Simulation simulation = fixture.simulation;
+        SimulatedServer metered = simulation.getServer(METERED_INDEX);
+        fixture.startAttacks();
+
+        metered.kill();
+        metered.setMetered(true);
+        metered.setSeeds(simulation.selectServers(1));
+        // Server 0 is no neighbor, because it is unreachable while the metered server chooses them.
+        simulation.getNetwork().cut(List.of(metered), simulation.selectServers(0));
+        metered.start();
+        simulation.runFor(300_000);
+        simulation.getNetwork().heal();
+        EventId eventId = simulation.await(simulation.getUser(METERED_INDEX).sendMessage(fixture.roomId));
+
+        simulation.runUntil(
+                () -> simulation.getServer(0).hasEvent(fixture.roomId, eventId),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "server 0 lacks the message");
+    }
+}
