@@ -2,7 +2,7 @@
 import { isSentContent } from "./client-content.js";
 import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
-import { formatId, parseEventId } from "./identifiers.js";
+import { formatId, getServerName, parseEventId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
 import { findIgnoredEvent } from "./moderation.js";
 import { overlapsAny } from "./run.js";
@@ -171,7 +171,12 @@ class SendChecker {
       const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
       if (matchIndex >= 0) {
         candidates.splice(matchIndex, 1);
-      } else if (event.stateKey === null || (setup?.[event.index] === 0 && !isAutomaticSeal(event))) {
+      } else if (isAutomaticSeal(event)) {
+        const target = run.serversByName.get(getServerName(String(event.stateKey).slice("user:".length)));
+        if (!target?.isHonest || target.diskLosses.length > 0) continue;
+        const message = `an automatic seal names ${event.stateKey}, whose server is honest and never lost its disk`;
+        report.addViolation("honest_seal", { room: room.index, event_id: formatId(event.id) }, message);
+      } else if (event.stateKey === null || setup?.[event.index] === 0) {
         const message = `${event.type} by ${event.sender} has no send of its own: ${event.content?.slice(0, 200)}`;
         report.addViolation("unsent_event", { room: room.index, event_id: formatId(event.id) }, message);
       }

@@ -18,6 +18,7 @@ const PROMISES = Object.freeze({
   missing_dependency: "P2",
   send_failed: "P3",
   send_refused: "P3",
+  honest_seal: "P3",
   unknown_event: "P2",
   altered_event: "P5",
   hidden_event_shown: "P2",

@@ -186,3 +186,11 @@ test("unsent_event: an automatic seal names its own sender's ban, kick or demoti
     await assertFailedChecks(record, expectedChecks);
   }
 });
+
+test("honest_seal: a server seals an honest user by itself", async () => {
+  const { record, builder, change } = createModerationRecord("demotion");
+  record.run.converged = false;
+  builder.addState(CREATOR, SEAL, `user:${MEMBER}`, { sealed: true, automatic: true, ignored_event: change.eventId });
+  record.exports["0-0"] = builder.createExport();
+  await assertFailedChecks(record, ["honest_seal"]);
+});
