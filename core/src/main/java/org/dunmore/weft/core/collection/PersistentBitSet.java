@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable set of non-negative integers, in fixed-size chunks that versions share. */
 @SuppressWarnings("ReferenceEquality") // Identical chunks are skipped without a comparison of their words.
 public final class PersistentBitSet {
-    private static final int CHUNK_SHIFT = 11;
+    private static final int CHUNK_SHIFT = 9;
     private static final int CHUNK_WORDS = 1 << (CHUNK_SHIFT - 6);
     private static final long[] EMPTY_CHUNK = new long[CHUNK_WORDS];
     private static final long[] FULL_CHUNK = new long[CHUNK_WORDS];

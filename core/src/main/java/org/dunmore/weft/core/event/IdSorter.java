@@ -10,6 +10,7 @@ final class IdSorter {
     private static final int MIN_DISTRIBUTED_COUNT = 8;
     private static final int[] EMPTY_BUCKETS = new int[1 << BUCKET_BITS];
 
+    private final EventId[] unsorted = new EventId[Event.MAX_PARENTS];
     private final int[] bucketOffsets = new int[1 << BUCKET_BITS];
 
     /** Sorts at most {@link Event#MAX_PARENTS} IDs in place. */
@@ -33,9 +34,8 @@ final class IdSorter {
         int[] offsets = bucketOffsets;
         // C1 compiles Arrays.fill to a loop, and a copy to vector instructions.
         System.arraycopy(EMPTY_BUCKETS, 0, offsets, 0, offsets.length);
-        EventId[] unsorted = new EventId[ids.length];
         System.arraycopy(ids, 0, unsorted, 0, ids.length);
-        for (EventId id : unsorted) {
+        for (EventId id : ids) {
             offsets[(int) (id.word0() >>> BUCKET_SHIFT)]++;
         }
         int endOffset = 0;
@@ -43,7 +43,8 @@ final class IdSorter {
             endOffset += offsets[bucket];
             offsets[bucket] = endOffset;
         }
-        for (EventId id : unsorted) {
+        for (int index = 0; index < ids.length; index++) {
+            EventId id = unsorted[index];
             ids[--offsets[(int) (id.word0() >>> BUCKET_SHIFT)]] = id;
         }
     }

@@ -23,6 +23,9 @@ public final class Chains {
     /** The store records the first event of each branch in each window of this many positions. */
     private static final int SAMPLE_WINDOW = 1024;
 
+    /** The window in a large append, where the samples of 75 origins would be most of the store's writes. */
+    private static final int BULK_SAMPLE_WINDOW = 4096;
+
     private static final int TIP_FILTER_MASK = 255;
 
     private final KeyValueStore store;
@@ -76,7 +79,7 @@ public final class Chains {
 
     /**
      * Returns the position of an event of {@code branch} whose sequence is at most {@code sequence} and which lies less
-     * than {@link #SAMPLE_WINDOW} positions before the event with that sequence; or of the branch's first event.
+     * than {@link #BULK_SAMPLE_WINDOW} positions before the event with that sequence; or of the branch's first event.
      */
     public int findSamplePosition(Branch branch, int sequence) {
         if (sequence >= branch.headSequence) {
@@ -99,7 +102,7 @@ public final class Chains {
     }
 
     /** Returns the branch that {@code row} extends or starts, and stores what a replay of the rows cannot derive. */
-    Branch assignBranch(NewRow row, int position, EventLog log) {
+    Branch assignBranch(NewRow row, int position, int appendedCount, EventLog log) {
         ServerCertificate certificate = row.certificate();
         Origin origin = originsByKey.get(certificate.key());
         if (origin == null) {
@@ -110,7 +113,9 @@ public final class Chains {
         }
         int sequence = row.event().sequence();
         Branch branch = findBranch(origin, sequence, row.parentPositions(), position, log);
-        if (branch.headPosition / SAMPLE_WINDOW != position / SAMPLE_WINDOW) {
+        int window = appendedCount >= BULK_SAMPLE_WINDOW / 2 ? BULK_SAMPLE_WINDOW : SAMPLE_WINDOW;
+        // The windows are powers of two, so two positions are in one window if only lower bits differ.
+        if ((branch.headPosition ^ position) >= window) {
             store.put(
                     Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence),
                     new ByteWriter(10).writeVarint(position).toByteArray());

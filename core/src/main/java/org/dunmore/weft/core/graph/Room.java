@@ -196,7 +196,7 @@ public final class Room {
         LogRange.Builder range = new LogRange.Builder(startPosition);
         for (NewRow row : rows) {
             range.addRow(
-                    appendRow(row, getLength() + 1 == endPosition).index,
+                    appendRow(row, rows.size(), getLength() + 1 == endPosition).index,
                     row.event().sequence());
         }
         updateCurrentFrontier();
@@ -204,10 +204,10 @@ public final class Room {
         return range.build();
     }
 
-    private Branch appendRow(NewRow row, boolean cutPoint) {
+    private Branch appendRow(NewRow row, int appendedCount, boolean cutPoint) {
         int position = getLength();
         Event event = row.event();
-        Branch branch = chains.assignBranch(row, position, log);
+        Branch branch = chains.assignBranch(row, position, appendedCount, log);
         log.appendRow(row, branch, cutPoint);
         chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
         idIndex.add(event.id(), position);
