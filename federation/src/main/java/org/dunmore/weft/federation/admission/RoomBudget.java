@@ -18,6 +18,9 @@ public final class RoomBudget {
     /** More than a usual pack of 4,096 events, whose worth shows only when it is complete. */
     public static final int PROGRESS_CREDIT_BYTES = 256 * 1024;
 
+    /** More than a pack of 4,096 events with long, incompressible bodies. */
+    private static final int EARNED_CREDIT_BYTES = 1 << 20;
+
     private final Backoff faults = new Backoff(1000, 300_000);
     private long suspendedUntil = Scheduler.DISTANT_PAST;
     private String evidence = "";
@@ -81,7 +84,7 @@ public final class RoomBudget {
     public void recordPack(int eventCount, int newCount) {
         lastPackUseful = 2 * newCount >= eventCount;
         if (lastPackUseful) {
-            progressCreditBytes = PROGRESS_CREDIT_BYTES;
+            progressCreditBytes = EARNED_CREDIT_BYTES;
         }
     }
 

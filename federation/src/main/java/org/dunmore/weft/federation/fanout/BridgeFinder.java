@@ -37,7 +37,7 @@ final class BridgeFinder {
         this.dialer = dialer;
         this.replica = replica;
         this.presence = presence;
-        jitter = scheduler.drawRandom(1000) / 1000.0;
+        jitter = scheduler.drawFraction();
     }
 
     @Nullable

@@ -91,13 +91,11 @@ public final class RemovalSearch {
             Connection connection = peer.getConnection();
             if (connection != null) {
                 search.askedPeers.add(peer);
-                // The room's links announce to members only, and the writer may have joined later.
-                if (!replica.isMember(peer.getName())) {
-                    Room room = replica.getRoom();
-                    connection.send(new Announce(
-                            room.getId(),
-                            room.getTipIds().stream().limit(Announce.MAX_TIPS).toList()));
-                }
+                // The room's links announce late, and only to members, although the writer may have joined later.
+                Room room = replica.getRoom();
+                connection.send(new Announce(
+                        room.getId(),
+                        room.getTipIds().stream().limit(Announce.MAX_TIPS).toList()));
             } else if (peer.isUnreachable()) {
                 peers.getDialer().demand(peer, Dialer.Demand.PROBE);
             } else if (dialCount++ < MAX_PARALLEL_DIALS) {

@@ -92,7 +92,7 @@ public final class Connection {
         openedMillis = scheduler.getNow();
         lastHeardMillis = openedMillis;
         lastUsedMillis = openedMillis;
-        responseTimeout = new ResponseTimeout(peer, openedMillis);
+        responseTimeout = new ResponseTimeout(peer, manager.countSmallerSide(), openedMillis);
         livenessAlarm = new Alarm(scheduler, this::checkLiveness);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }
@@ -142,7 +142,7 @@ public final class Connection {
         acknowledgeDeadline = Scheduler.NEVER;
         if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
             requestMillis = now;
-            responseDeadline = now + responseTimeout.getMillis(now);
+            responseDeadline = now + responseTimeout.getTimeoutMillis(now);
             livenessAlarm.wakeAt(responseDeadline);
         }
         if (unsentBytes > CLOSE_UNSENT_BYTES) {
@@ -283,10 +283,10 @@ public final class Connection {
 
     private void recordHeard() {
         lastHeardMillis = scheduler.getNow();
-        if (responseDeadline != Scheduler.NEVER) {
+        if (responseDeadline != Scheduler.NEVER && !scheduler.hasStalledSince(requestMillis)) {
             responseTimeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
-            responseDeadline = Scheduler.NEVER;
         }
+        responseDeadline = Scheduler.NEVER;
     }
 
     private void scheduleAcknowledgement() {

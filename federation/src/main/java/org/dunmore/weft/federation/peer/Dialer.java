@@ -227,8 +227,9 @@ public final class Dialer {
         Peer peer = target.peer;
         boolean useLongTimeout = target.dialCount % LONG_DIAL_PERIOD == 0
                 || (peer.roundTripMillis < 0 && target.dialCount % (LONG_DIAL_PERIOD / 2) == 2);
-        long pathMillis =
-                peer.failureCount > 0 && !useLongTimeout ? 3L * peer.minRoundTripMillis / 2 : 3L * peer.roundTripMillis;
+        long pathMillis = peer.failureCount > 0 && !useLongTimeout
+                ? peer.getUncongestedRoundTripMillis()
+                : 3L * peer.roundTripMillis;
         return Math.max(useLongTimeout ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, pathMillis)
                 + (peer.hasShortRoundTrip() ? 0 : manager.getCongestionMillis());
     }

@@ -154,6 +154,11 @@ public final class Peer {
                 throttled ? evidence : "");
     }
 
+    /** Returns the longest round trip that does not yet indicate a queue. */
+    long getUncongestedRoundTripMillis() {
+        return 3L * minRoundTripMillis / 2;
+    }
+
     void recordRoundTrip(int millis) {
         roundTripMillis = millis;
         minRoundTripMillis = minRoundTripMillis < 0 ? millis : Math.min(minRoundTripMillis, millis);

@@ -207,6 +207,20 @@ public final class PeerManager {
         return Math.max(1, directory.getPeers().size() / LINK_SHARE_SERVER_COUNT);
     }
 
+    /** Returns the lesser of the numbers of peers known to be over a long round trip, and known not to be. */
+    int countSmallerSide() {
+        int distantCount = 0;
+        int localCount = 0;
+        for (Peer peer : directory.getPeers()) {
+            if (peer.hasLongRoundTrip()) {
+                distantCount++;
+            } else if (peer.getDistanceClass() >= 0) {
+                localCount++;
+            }
+        }
+        return Math.min(distantCount, localCount);
+    }
+
     /** Returns the highest {@link Connection#getCongestionMillis} over a long round trip. */
     long getCongestionMillis() {
         return connections.values().stream()

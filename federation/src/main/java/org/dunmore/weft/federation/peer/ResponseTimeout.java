@@ -10,32 +10,41 @@ final class ResponseTimeout {
 
     private static final long MIN_TIMEOUT_MILLIS = 2500;
     private static final long MAX_SLACK_MILLIS = 30_000;
+    /** Over a short round trip, a late response means a busy or paused peer, not a queue. */
+    private static final long MAX_LOCAL_SLACK_MILLIS = 3000;
+
     private static final int SLACK_FACTOR = 3;
     private static final long JITTER_MILLIS = 100;
     private static final double SLACK_HALF_LIFE_MILLIS = 20_000;
 
-    // After a heal all rooms reconnect at once, so a new connection over a long round trip may lose several
-    // retransmissions in a row. This slack lasts until the link has shown that it is fast.
-    private static final long INITIAL_SLACK_MILLIS = 15_000;
+    // After a heal all rooms reconnect at once, so a new connection over a shared link may lose several retransmissions
+    // in a row. This slack lasts until the link has shown that it is fast.
+    private static final long INITIAL_SLACK_MILLIS_PER_SERVER = 1000;
+    private static final long MAX_INITIAL_SLACK_MILLIS = 15_000;
     private static final long FAST_LINK_BYTES_PER_SECOND = 100_000;
 
     private final Peer peer;
     private final long openedMillis;
+    private final long initialSlackMillis;
     private long receivedBytes;
     private long slackMillis;
     private long lastLateMillis;
 
-    ResponseTimeout(Peer peer, long now) {
+    /** {@code sideSize} is the number of other servers on the smaller side of a slow link. */
+    ResponseTimeout(Peer peer, int sideSize, long now) {
+        initialSlackMillis = Math.min(MAX_INITIAL_SLACK_MILLIS, sideSize * INITIAL_SLACK_MILLIS_PER_SERVER);
         this.peer = peer;
         openedMillis = now;
         recordLateness(peer.getRoundTripMillis(), now);
     }
 
-    long getMillis(long now) {
+    long getTimeoutMillis(long now) {
         boolean fast = peer.hasShortRoundTrip()
                 || receivedBytes * 1000 > FAST_LINK_BYTES_PER_SECOND * (now - openedMillis + 1000);
-        long initialSlackMillis = fast ? 0 : computeDecay(INITIAL_SLACK_MILLIS, now - openedMillis);
-        return MIN_TIMEOUT_MILLIS + 4L * peer.getRoundTripMillis() + Math.max(initialSlackMillis, getSlackMillis(now));
+
+        return MIN_TIMEOUT_MILLIS
+                + 4L * peer.getRoundTripMillis()
+                + Math.max(fast ? 0 : computeDecay(initialSlackMillis, now - openedMillis), getSlackMillis(now));
     }
 
     /** Returns what recent late responses add to the timeout. */
@@ -53,9 +62,13 @@ final class ResponseTimeout {
     }
 
     private void recordLateness(long roundTripMillis, long now) {
-        long lateMillis = roundTripMillis - 3L * peer.minRoundTripMillis / 2 - JITTER_MILLIS;
+        long lateMillis = roundTripMillis - peer.getUncongestedRoundTripMillis() - JITTER_MILLIS;
         if (lateMillis > 0) {
-            slackMillis = Math.max(getSlackMillis(now), Math.min(MAX_SLACK_MILLIS, SLACK_FACTOR * lateMillis));
+            slackMillis = Math.max(
+                    getSlackMillis(now),
+                    Math.min(
+                            peer.hasShortRoundTrip() ? MAX_LOCAL_SLACK_MILLIS : MAX_SLACK_MILLIS,
+                            SLACK_FACTOR * lateMillis));
             lastLateMillis = now;
         }
     }

@@ -111,18 +111,19 @@ final class GapRepair {
         if (fastBeforeTrial || isProgressing(link, now)) {
             trials.recordFailure(now);
             trialLink = link.getPeer().hasShortRoundTrip() && !fastBeforeTrial ? null : link;
-            rateBeforeTrial = rate;
+            rateBeforeTrial = Math.max(rate, transfer.getMeanRate());
         }
         link.graft(now);
     }
 
-    /** If a second source does not raise the rate, the link is the limit, and the two only share it. Beside a fast source, a trial only fetches what that one may be withholding. */
+    /** If a second source is not faster than the first was alone, the two only share the link. Beside a fast source, a trial only fetches what that one may be withholding. */
     private void endUselessTrial(long now) {
         RoomLink link = trialLink;
         if (link != null && now - link.lastGraftMillis >= getStallMillis(link)) {
             trialLink = null;
-            if (link.isGrafted()
-                    && (fastBeforeTrial || 2 * transfer.getRate(getStallMillis(link), now) <= 3 * rateBeforeTrial)) {
+            InboundStream stream = link.getInbound();
+            long rate = stream == null ? 0 : stream.getReceivedBytes() * 1000 / getStallMillis(link);
+            if (link.isGrafted() && (fastBeforeTrial || rate <= rateBeforeTrial)) {
                 lastUselessTrialMillis = now;
                 link.restartStream();
             }
@@ -140,11 +141,16 @@ final class GapRepair {
     }
 
     /**
-     * Returns how long to wait for the next pack of a gap that is on its way through the tree. Near lazy links do not
-     * wait, so that a false report delays little.
+     * Returns how long to wait for the next pack of a gap that is on its way through the tree. Lazy links within a site do not wait, and those to a site nearby only briefly, so that a false report delays little.
      */
     private long getBacklogWaitMillis(RoomLink link, long now) {
-        return isCostly(link) && isBacklogRecent(link, now) ? BACKLOG_STALL_FACTOR * getCongestedStallMillis(link) : 0;
+        if (!isBacklogRecent(link, now)) {
+            return 0;
+        }
+        if (isCostly(link)) {
+            return BACKLOG_STALL_FACTOR * getCongestedStallMillis(link);
+        }
+        return link.getPeer().isFar() ? getStallMillis(link) : 0;
     }
 
     /** A report lapses while its source retransmits, so it counts for a stall time more. */
@@ -174,7 +180,7 @@ final class GapRepair {
             return false;
         }
         // A stall of this process looks like a stall of its source.
-        boolean stalled = now - scheduler.getLastStallEndMillis() < getStallMillis(link);
+        boolean stalled = scheduler.hasStalledSince(now - getStallMillis(link));
         if (isImportingFast(link, now) || (stalled && (isCostly(link) || isBacklogRecent(link, now)))) {
             return true;
         }

@@ -42,7 +42,9 @@ final class InboundStream implements Connection.Lane {
     private int partialPackLength;
     private @Nullable PackImport currentImport;
     private int backlogCount;
+    private boolean largeGap;
     private int bufferedBytes;
+    private long receivedBytes;
     private long lastChunkMillis;
     private long caughtUpMillis = Scheduler.NEVER;
 
@@ -74,16 +76,8 @@ final class InboundStream implements Connection.Lane {
                     "chunk of " + chunk.bytes().length + " bytes is too short or exceeds its pack");
         }
         lastChunkMillis = replica.getNow();
-        if ((backlogCount >= OutboundStream.MIN_TARGET_COUNT)
-                != (chunk.backlogCount() >= OutboundStream.MIN_TARGET_COUNT)) {
-            replica.wakeNow();
-        }
-        backlogCount = chunk.backlogCount();
-        if (link.getBudget().hasProgressCredit()) {
-            link.getBudget().spendProgressCredit(chunk.bytes().length);
-            replica.recordChunk(chunk);
-            table.getTransfer().recordChunk(chunk, lastChunkMillis);
-        }
+        receivedBytes += chunk.bytes().length;
+        recordProgress(chunk);
         if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;
             enqueueItem(new Item(chunk.bytes(), null));
@@ -157,10 +151,14 @@ final class InboundStream implements Connection.Lane {
         if (!link.getBudget().hasProgressCredit()) {
             return 0;
         }
-        if (backlogCount < OutboundStream.MIN_TARGET_COUNT) {
-            return receivesFrame && !isCaughtUp() ? 1 : 0;
+        if (!largeGap) {
+            return receivesFrame && !isCaughtUp() && !link.getPeer().hasShortRoundTrip() ? 1 : 0;
         }
         return receivesFrame || hasWork() || lastChunkMillis > activeSinceMillis ? backlogCount : 0;
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
     }
 
     int getBufferedBytes() {
@@ -191,6 +189,7 @@ final class InboundStream implements Connection.Lane {
         if (item.status != null) {
             removeItem();
             backlogCount = 0;
+            largeGap = false;
             caughtUpMillis = replica.getNow();
             link.handleStreamStatus(item.status);
             return 1;
@@ -245,6 +244,25 @@ final class InboundStream implements Connection.Lane {
             table.hashingStream = this;
         }
         return table.hashingStream == null;
+    }
+
+    private void recordProgress(PackChunk chunk) {
+        boolean wasLargeGap = largeGap;
+        backlogCount = chunk.backlogCount();
+        largeGap = backlogCount > 0 && (wasLargeGap || chunk.packLength() >= TransferMeter.MIN_BULK_PACK_BYTES);
+        if (largeGap != wasLargeGap) {
+            replica.wakeNow();
+        }
+        if (link.getBudget().hasProgressCredit()) {
+            link.getBudget().spendProgressCredit(chunk.bytes().length);
+            // From a near relay, large packs with nothing behind them are live traffic, such as a flood of forks.
+            if (link.getBacklogCount() > 0
+                    || (chunk.packLength() > PackChunk.MAX_BYTES
+                            && !link.getPeer().hasShortRoundTrip())) {
+                replica.recordChunk(chunk);
+                table.getTransfer().recordChunk(chunk, lastChunkMillis);
+            }
+        }
     }
 
     private ByteWriter startPartialPack(PackChunk chunk) {

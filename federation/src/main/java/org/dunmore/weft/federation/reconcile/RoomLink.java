@@ -59,7 +59,7 @@ public final class RoomLink {
     private final RoomReplica replica;
     private final RoomId roomId;
     private final Peer peer;
-    private final int jitterPermille;
+    private final double jitter;
     private final LinkAdvertiser advertiser;
     private final RoomBudget budget = new RoomBudget();
     private final Backoff restartBackoff = new Backoff(250, 16_000);
@@ -82,10 +82,10 @@ public final class RoomLink {
     private Set<Integer> receivedPresence = Set.of();
     private int reportedBacklogCount;
 
-    RoomLink(RoomReplica replica, Peer peer, int jitterPermille) {
+    RoomLink(RoomReplica replica, Peer peer, double jitter) {
         this.replica = replica;
         this.peer = peer;
-        this.jitterPermille = jitterPermille;
+        this.jitter = jitter;
         roomId = replica.getRoom().getId();
         announcedTips = new AnnouncedTips(replica.getRoom());
         removalNotice = new RemovalNotice(replica, peer.getName());
@@ -99,7 +99,7 @@ public final class RoomLink {
 
     /** Returns a random fraction, fixed for this link, that spreads the reactions of different servers to one gap. */
     public double getJitter() {
-        return jitterPermille / 1000.0;
+        return jitter;
     }
 
     public RoomBudget getBudget() {
@@ -168,7 +168,7 @@ public final class RoomLink {
         return inbound == null ? Scheduler.DISTANT_PAST : inbound.getIdleSinceMillis();
     }
 
-    /** Returns how many events of a large gap are on their way through this link, by the peer's word. */
+    /** Returns how many events of a large gap are on their way through this link, as the peer claims. */
     int getBacklogCount() {
         return inbound == null ? 0 : Math.max(inbound.getLargeBacklogCount(), isEager() ? reportedBacklogCount : 0);
     }

@@ -31,6 +31,7 @@ public final class RoomReplica {
     static final long BUSY_INTERVAL_MILLIS = 250;
 
     private static final long IDLE_INTERVAL_MILLIS = 30_000;
+    private static final long ACTIVE_DISSEMINATION_INTERVAL_MILLIS = 2000;
     private static final long AUTHORIZATION_SLICE_WORK = 20_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
@@ -64,6 +65,9 @@ public final class RoomReplica {
 
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
+
+    /** New events and announcements do not change the tree, so their updates leave it alone until then. */
+    private long disseminationDueMillis;
 
     private int observedLength;
 
@@ -120,7 +124,7 @@ public final class RoomReplica {
     }
 
     public RoomLink getLink(Peer peer) {
-        return links.computeIfAbsent(peer, _ -> new RoomLink(this, peer, scheduler.drawRandom(1000)));
+        return links.computeIfAbsent(peer, _ -> new RoomLink(this, peer, scheduler.drawFraction()));
     }
 
     public boolean isSuspended(Peer peer) {
@@ -175,6 +179,7 @@ public final class RoomReplica {
     }
 
     public void wakeNow() {
+        disseminationDueMillis = 0;
         alarm.wakeNow();
     }
 
@@ -183,6 +188,7 @@ public final class RoomReplica {
     }
 
     void wakeSoon() {
+        disseminationDueMillis = 0;
         alarm.wakeAfter(COALESCE_MILLIS);
     }
 
@@ -210,6 +216,7 @@ public final class RoomReplica {
             link.resetConnection();
         }
         if (link != null || rights.isJoined(peer.getName())) {
+            disseminationDueMillis = 0;
             alarm.wakeAfter(peer.isUnreachable() ? COALESCE_MILLIS : 0);
         }
     }
@@ -295,6 +302,7 @@ public final class RoomReplica {
         }
         int eventCount = PackCodec.readEventCount(bytes);
         link.recordImport(range, eventCount, packImport);
+
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);
             // The pack waits for the merge event, so that no other server receives the fork tips uncited.
@@ -418,18 +426,24 @@ public final class RoomReplica {
         }
     }
 
-    private void update() {
-        long now = getNow();
-        if (room.getLength() == 0 && replicator.discardIfUnused(this)) {
-            List.copyOf(links.values()).forEach(RoomLink::discard);
-            return;
-        }
+    private long updateDissemination(long now) {
         for (Peer member : members) {
             if (member.isConnected()) {
                 getLink(member);
             }
         }
         long nextMillis = Math.min(now + IDLE_INTERVAL_MILLIS, dissemination.update(now));
+        disseminationDueMillis = Math.min(nextMillis, now + ACTIVE_DISSEMINATION_INTERVAL_MILLIS);
+        return nextMillis;
+    }
+
+    private void update() {
+        long now = getNow();
+        if (room.getLength() == 0 && replicator.discardIfUnused(this)) {
+            List.copyOf(links.values()).forEach(RoomLink::discard);
+            return;
+        }
+        long nextMillis = now < disseminationDueMillis ? disseminationDueMillis : updateDissemination(now);
         List<RoomLink> currentLinks = List.copyOf(links.values());
         nextMillis = Math.min(nextMillis, repair.update(currentLinks, now));
         for (RoomLink link : currentLinks) {

@@ -11,7 +11,7 @@ final class TransferMeter {
     private static final int SLOT_MILLIS = 250;
     private static final int SLOT_COUNT = 64;
     /** Smaller packs are live traffic, which says nothing about a gap. */
-    private static final int MIN_BULK_PACK_BYTES = 4096;
+    static final int MIN_BULK_PACK_BYTES = 4096;
 
     /** A transfer at this rate, in bytes a second, is not a trickle. */
     private static final int FAST_RATE = 100_000;
@@ -32,8 +32,7 @@ final class TransferMeter {
     private long fastUntilMillis = Scheduler.DISTANT_PAST;
 
     void recordChunk(PackChunk chunk, long now) {
-        if (chunk.packLength() < MIN_BULK_PACK_BYTES
-                || (chunk.backlogCount() == 0 && chunk.packLength() <= PackChunk.MAX_BYTES)) {
+        if (chunk.packLength() < MIN_BULK_PACK_BYTES) {
             return;
         }
         int byteCount = chunk.bytes().length;
@@ -86,6 +85,10 @@ final class TransferMeter {
         // A relay passes on only whole packs, and one that its source cannot divide may take many seconds.
         long packMillis = transferBytes == 0 ? 0 : transferMillis * lastPackLength / transferBytes;
         return now - lastChunkMillis < Math.max(pauseMillis, 2 * packMillis);
+    }
+
+    long getMeanRate() {
+        return transferBytes * 1000 / Math.max(MAX_PAUSE_MILLIS, lastChunkMillis - startMillis);
     }
 
     /** Returns the bytes a second over the last {@code windowMillis}. */

@@ -50,6 +50,11 @@ public final class Scheduler {
         return random.nextInt(bound);
     }
 
+    /** Returns a uniform random number from 0 up to but excluding 1. */
+    public double drawFraction() {
+        return random.nextDouble();
+    }
+
     public void schedule(long dueMillis, Runnable action) {
         timers.add(new Timer(Math.max(dueMillis, getNow()), timerCount++, action));
     }
@@ -57,7 +62,7 @@ public final class Scheduler {
     /** Runs the timers that are due, and those that they schedule for now. */
     public void runDueTimers() {
         long now = getNow();
-        if (now - getNextDueMillis() > STALL_MILLIS) {
+        if (hasLateTimer()) {
             lastStallEndMillis = now;
         }
         while (!timers.isEmpty() && timers.element().dueMillis <= now) {
@@ -68,6 +73,15 @@ public final class Scheduler {
     /** Returns when this process last resumed after a stall. What it missed meanwhile may still wait in its sockets. */
     public long getLastStallEndMillis() {
         return lastStallEndMillis;
+    }
+
+    /** Returns whether a stall has ended since {@code millis}, including one whose timers have yet to run. */
+    public boolean hasStalledSince(long millis) {
+        return lastStallEndMillis > millis || hasLateTimer();
+    }
+
+    private boolean hasLateTimer() {
+        return getNow() - getNextDueMillis() > STALL_MILLIS;
     }
 
     public long getNextDueMillis() {

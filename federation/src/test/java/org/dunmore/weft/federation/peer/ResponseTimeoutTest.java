@@ -10,36 +10,36 @@ class ResponseTimeoutTest {
     @Test
     void lateResponseExtendsTheTimeoutUntilItDecays() {
         peer.recordRoundTrip(1);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 0);
+        ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
         timeout.recordResponse(ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS + 1, 1000);
-        assertThat(timeout.getMillis(1000)).isEqualTo(2504);
+        assertThat(timeout.getTimeoutMillis(1000)).isEqualTo(2504);
 
         timeout.recordResponse(2000, 3000);
 
-        assertThat(timeout.getMillis(3000)).isBetween(5000L, 7000L);
-        assertThat(timeout.getMillis(300_000)).isEqualTo(2504);
+        assertThat(timeout.getTimeoutMillis(3000)).isBetween(5000L, 7000L);
+        assertThat(timeout.getTimeoutMillis(300_000)).isEqualTo(2504);
     }
 
     @Test
     void peerCannotExtendTheTimeoutWithoutLimit() {
-        peer.recordRoundTrip(1);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 0);
+        peer.recordRoundTrip(600);
+        ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
 
         for (int round = 0; round < 20; round++) {
-            timeout.recordResponse(timeout.getMillis(0), 0);
+            timeout.recordResponse(timeout.getTimeoutMillis(0), 0);
         }
 
-        assertThat(timeout.getMillis(0)).isEqualTo(32_504);
+        assertThat(timeout.getTimeoutMillis(0)).isEqualTo(34_900);
     }
 
     @Test
     void newDistantConnectionHasSlackUntilItIsFast() {
         peer.recordRoundTrip(600);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 0);
-        assertThat(timeout.getMillis(2000)).isGreaterThan(15_000);
+        ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
+        assertThat(timeout.getTimeoutMillis(2000)).isGreaterThan(15_000);
 
         timeout.recordFrame(1_000_000);
 
-        assertThat(timeout.getMillis(2000)).isEqualTo(4900);
+        assertThat(timeout.getTimeoutMillis(2000)).isEqualTo(4900);
     }
 }

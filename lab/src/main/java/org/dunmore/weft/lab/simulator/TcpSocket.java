@@ -184,6 +184,14 @@ final class TcpSocket {
         return route.link.delayMicros + reverseRoute.link.delayMicros;
     }
 
+    /** BBR keeps at most two bandwidth-delay products in flight. */
+    private int getMaxWindowBytes() {
+        return Math.clamp(
+                2 * route.link.bitsPerSecond / 8 * getRoundTripMicros() / 1_000_000,
+                MIN_WINDOW_BYTES,
+                MAX_WINDOW_BYTES);
+    }
+
     private boolean isPeerBufferFull() {
         return !requireNonNull(peer).reading && sentOffset - unreadRecords.element().endOffset > RECEIVE_BUFFER_BYTES;
     }
@@ -249,7 +257,7 @@ final class TcpSocket {
             windowBytes = Math.clamp(
                     (long) windowBytes + (segment.delayed ? -segment.length / 4 : growthBytes),
                     MIN_WINDOW_BYTES,
-                    MAX_WINDOW_BYTES);
+                    getMaxWindowBytes());
         }
         if (lossPending) {
             lossPending = false;
