@@ -120,7 +120,7 @@ public final class Connection {
 
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
     public long getCongestionMillis() {
-        return responseTimeout.getSlackMillis(scheduler.getNow());
+        return responseTimeout.getCongestionMillis(scheduler.getNow());
     }
 
     /** Keeps the connection from being closed as idle. */

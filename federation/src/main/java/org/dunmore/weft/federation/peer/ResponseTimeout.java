@@ -14,6 +14,8 @@ final class ResponseTimeout {
     private static final long MAX_LOCAL_SLACK_MILLIS = 3000;
 
     private static final int SLACK_FACTOR = 3;
+    private static final long FIRST_CONGESTION_MILLIS = 1500;
+    private static final int CONGESTION_GROWTH_FACTOR = 3;
     private static final long JITTER_MILLIS = 100;
     private static final double SLACK_HALF_LIFE_MILLIS = 20_000;
 
@@ -28,6 +30,7 @@ final class ResponseTimeout {
     private final long initialSlackMillis;
     private long receivedBytes;
     private long slackMillis;
+    private long congestionMillis;
     private long lastLateMillis;
 
     /** {@code sideSize} is the number of other servers on the smaller side of a slow link. */
@@ -47,8 +50,12 @@ final class ResponseTimeout {
                 + Math.max(fast ? 0 : computeDecay(initialSlackMillis, now - openedMillis), getSlackMillis(now));
     }
 
-    /** Returns what recent late responses add to the timeout. */
-    long getSlackMillis(long now) {
+    /** Returns a multiple of how late responses have repeatedly been. A short cut delays one, and raises this little. */
+    long getCongestionMillis(long now) {
+        return computeDecay(congestionMillis, now - lastLateMillis);
+    }
+
+    private long getSlackMillis(long now) {
         return computeDecay(slackMillis, now - lastLateMillis);
     }
 
@@ -69,6 +76,8 @@ final class ResponseTimeout {
                     Math.min(
                             peer.hasShortRoundTrip() ? MAX_LOCAL_SLACK_MILLIS : MAX_SLACK_MILLIS,
                             SLACK_FACTOR * lateMillis));
+            congestionMillis = Math.min(
+                    slackMillis, CONGESTION_GROWTH_FACTOR * getCongestionMillis(now) + FIRST_CONGESTION_MILLIS);
             lastLateMillis = now;
         }
     }

@@ -21,6 +21,19 @@ class ResponseTimeoutTest {
     }
 
     @Test
+    void onlyRepeatedLateResponsesIndicateCongestion() {
+        peer.recordRoundTrip(600);
+        ResponseTimeout timeout = new ResponseTimeout(peer, 0, 0);
+
+        timeout.recordResponse(8000, 8000);
+        assertThat(timeout.getCongestionMillis(8000)).isEqualTo(1500);
+        timeout.recordResponse(8000, 16_000);
+        timeout.recordResponse(8000, 24_000);
+
+        assertThat(timeout.getCongestionMillis(24_000)).isGreaterThan(10_000);
+    }
+
+    @Test
     void peerCannotExtendTheTimeoutWithoutLimit() {
         peer.recordRoundTrip(600);
         ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
