@@ -30,6 +30,9 @@ final class PackStore {
     private static final int MIN_RECEIVED_EVENT_COUNT = BUILT_EVENT_COUNT / 2;
     private static final int MIN_RECEIVED_BYTES = 128 << 10;
 
+    /** A longer history without packs, as after an upgrade, is encoded on demand, so that a start stays cheap. */
+    private static final int MAX_LOADED_BACKLOG = 2 * BUILT_EVENT_COUNT;
+
     private static final int MAX_RELAYED_PACK_STARTS = 256;
 
     /** The delay before each of the two steps of a build, which lets waiting requests run between them. */
@@ -38,16 +41,17 @@ final class PackStore {
     private final KeyValueStore store;
     private final Room room;
     private final SizedCache<EncodedPack> cache;
-    private final IntSupplier sendableLength;
+    private final IntSupplier buildLimit;
     private final Alarm buildAlarm;
     private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
     private PackBuilder.@Nullable Result unencodedPack;
     private int storedEndPosition;
 
-    PackStore(NodeContext context, Room room, SizedCache<EncodedPack> cache, IntSupplier sendableLength) {
+    /** {@code buildLimit} returns the position up to which packs may be built, which follows a cut point. */
+    PackStore(NodeContext context, Room room, SizedCache<EncodedPack> cache, IntSupplier buildLimit) {
         this.room = room;
         this.cache = cache;
-        this.sendableLength = sendableLength;
+        this.buildLimit = buildLimit;
         store = context.store();
         buildAlarm = new Alarm(context.scheduler(), this::runBuildStep);
         LogRange lastRange = store.findLast(
@@ -55,6 +59,9 @@ final class PackStore {
                 createRangeKey(room.getLength()),
                 (_, value) -> LogRange.read(new ByteReader(value)));
         storedEndPosition = lastRange == null ? 0 : lastRange.getEndPosition();
+        if (room.getLength() - storedEndPosition > MAX_LOADED_BACKLOG) {
+            storedEndPosition = room.getLength();
+        }
     }
 
     /** Returns the stored pack that starts at {@code startPosition}. Its bytes are loaded on demand. */
@@ -123,7 +130,7 @@ final class PackStore {
     }
 
     private boolean hasUnstoredEvents() {
-        return sendableLength.getAsInt() - storedEndPosition >= BUILT_EVENT_COUNT;
+        return buildLimit.getAsInt() - storedEndPosition >= BUILT_EVENT_COUNT;
     }
 
     private void runBuildStep() {
@@ -136,7 +143,7 @@ final class PackStore {
             unencodedPack = PackBuilder.buildPack(
                     room,
                     storedEndPosition,
-                    sendableLength.getAsInt(),
+                    buildLimit.getAsInt(),
                     BUILT_EVENT_COUNT,
                     BUILT_EVENT_COUNT * OutboundStream.MAX_MEAN_CONTENT_BYTES,
                     _ -> false);

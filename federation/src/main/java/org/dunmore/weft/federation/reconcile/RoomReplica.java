@@ -89,7 +89,11 @@ public final class RoomReplica {
         scheduler = context.scheduler();
         rights = new ReadRights(room);
         repair = new GapRepair(this, scheduler, replicator.getStreams().getTransfer());
-        packs = new PackStore(context, room, replicator.getPackCache(), this::getSendableLength);
+        packs = new PackStore(
+                context,
+                room,
+                replicator.getPackCache(),
+                () -> replicator.getPeers().isStorageAvailable() ? getSendableLength() : 0);
         observedLength = durableLength;
         alarm = new Alarm(scheduler, this::update);
         dissemination = replicator.createDissemination(this);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,27 @@ class StoredPackTest {
         fixture.simulation().runFor(30_000);
 
         assertThat(fixture.getRoom(2).getLength()).isEqualTo(lengthAfterBan);
+    }
+
+    @Test
+    void historyWithoutPacksIsServedAndNotEncodedAfterStart() {
+        fixture.split(0);
+        fixture.sendMessages(0, 9000);
+        fixture.simulation().runFor(1000);
+        KeyValueStore disk = fixture.getServer(0).getProcess().disk;
+        List<byte[]> keys = new ArrayList<>();
+        disk.scanPrefix(Table.PACKS.createKey(), (key, _) -> keys.add(key));
+        disk.scanPrefix(Table.PACK_RANGES.createKey(), (key, _) -> keys.add(key));
+        keys.forEach(disk::delete);
+        fixture.sendMessage(0);
+
+        fixture.restart(0, _ -> {});
+        fixture.sendMessage(0);
+        fixture.getNetwork().heal();
+        fixture.awaitConvergence(0, 1, 2);
+
+        assertThat(keys).hasSize(4);
+        assertThat(listStoredPacks(0)).isEmpty();
     }
 
     @Test
