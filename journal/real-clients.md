@@ -57,3 +57,9 @@ reach "held by all". With one member that asks all for eager links, a test count
 A leave event must cite the room's history, so authoring one would make a server download and keep a room that its user refused, over
 whatever link it has. Letting the inviter's server author a kick would act for a user who did nothing. Neither was built: the room shows
 the user as invited.
+
+## Second run of nheko and Quaternion
+
+After the rewrite of `/sync` and of the HTTP layer, both were driven again under Xvfb against three servers. Each logged in with a
+password, joined by a remote alias, sent during a cut, received 300 messages after the heal, banned or kicked a user, and paged back
+to the create event. Neither failed. nheko logs a warning for each typing notification, which Weft does not serve.

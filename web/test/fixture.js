@@ -9,6 +9,7 @@ export const PASSWORD = "correct horse";
 export const TIMEOUT_MILLIS = 60_000;
 
 const ROOT_DIRECTORY = join(import.meta.dirname, "../..");
+export const WEFT_COMMAND = join(ROOT_DIRECTORY, "weft");
 const SCREENSHOT_DIRECTORY = join(ROOT_DIRECTORY, "build/screenshots");
 
 /** Real server processes behind a firewall that the test controls. */
@@ -20,7 +21,7 @@ export class Cluster {
   }
 
   runCommand(...commandArguments) {
-    execFileSync(join(ROOT_DIRECTORY, "weft"), ["cluster", ...commandArguments, "--dir", this.directory]);
+    execFileSync(WEFT_COMMAND, ["cluster", ...commandArguments, "--dir", this.directory]);
   }
 
   removeCluster() {
@@ -93,6 +94,16 @@ export function launchBrowser() {
       "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
     ],
   });
+}
+
+export function clickButton(scope, name) {
+  return scope.getByRole("button", { name, exact: true }).click();
+}
+
+export async function submitLogin(page, user, password, buttonName) {
+  await page.getByLabel("User name").fill(user);
+  await page.getByLabel("Password", { exact: true }).fill(password);
+  await clickButton(page, buttonName);
 }
 
 export async function saveScreenshot(page, name) {

@@ -1,7 +1,16 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster, launchBrowser, PASSWORD, saveScreenshot, TIMEOUT_MILLIS, waitUntil } from "./fixture.js";
+import {
+  Cluster,
+  clickButton,
+  launchBrowser,
+  PASSWORD,
+  saveScreenshot,
+  submitLogin,
+  TIMEOUT_MILLIS,
+  waitUntil,
+} from "./fixture.js";
 
 // The tests continue one conversation, so they run in order.
 
@@ -31,16 +40,6 @@ async function openPage(serverIndex, device) {
   page.on("request", (request) => request.url().startsWith(serverUrl) || problems.push(`request to ${request.url()}`));
   await page.goto(serverUrl);
   return page;
-}
-
-function clickButton(scope, name) {
-  return scope.getByRole("button", { name, exact: true }).click();
-}
-
-async function submitLogin(page, user, password, buttonName) {
-  await page.getByLabel("User name").fill(user);
-  await page.getByLabel("Password", { exact: true }).fill(password);
-  await clickButton(page, buttonName);
 }
 
 async function sendText(page, text) {
