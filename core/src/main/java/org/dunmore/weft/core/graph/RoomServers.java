@@ -25,7 +25,7 @@ public final class RoomServers {
         this.room = room;
     }
 
-    /** Returns a number that changes whenever {@link #getJoinedServers()} or an invite does. */
+    /** Returns a number that changes whenever {@link #getJoinedServers()}, an invite or a ban does. */
     public int getVersion() {
         updateCounts();
         return version;
@@ -98,7 +98,7 @@ public final class RoomServers {
             int serverCount = joinedCounts.size();
             joinedCounts.merge(Identifiers.getServerName(event.stateKey()), delta, (a, b) -> a + b == 0 ? null : a + b);
             version += serverCount == joinedCounts.size() ? 0 : 1;
-        } else if (event.membership() == Membership.INVITE) {
+        } else if (event.membership() == Membership.INVITE || event.membership() == Membership.BAN) {
 
             version++;
         }

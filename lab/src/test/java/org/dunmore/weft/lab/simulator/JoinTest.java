@@ -65,6 +65,21 @@ class JoinTest {
                         assertThatThrownBy(() -> join.getNow(null)).cause().hasMessageContaining("is reachable"));
     }
 
+    @Test
+    void banDuringTheFetchEndsIt() {
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 400, 0);
+        Fixture fixture = Fixture.create(simulation, 1);
+        fixture.sendMessages(0, 2000);
+        CompletableFuture<EventId> join = startJoin(fixture);
+        simulation.runFor(2000);
+        assertThat(join).isNotDone();
+        fixture.setMembership(0, 1, "ban");
+        EventId later = fixture.sendMessage(0);
+
+        assertThatThrownBy(() -> simulation.await(join)).cause().hasMessageContaining("may not join");
+        assertThat(fixture.hasEvent(1, later)).isFalse();
+    }
+
     private static CompletableFuture<EventId> startJoin(Fixture fixture) {
         return fixture.getUser(1).join(fixture.roomId(), fixture.getServer(0));
     }
