@@ -132,11 +132,11 @@ public final class EventTable {
         }
         byte[] json = body.json;
         int start = body.offset;
-        fingerprinter.addBytes(json, start, Math.min(start + HASHED_BYTES, json.length));
+        fingerprinter.addBytes(json, start, Math.min(start + HASHED_BYTES, body.length));
         int hintIndex = (int) fingerprinter.takeFingerprint() & (HINT_COUNT - 1);
         Hint hint = hints[hintIndex];
         if (hint == null || !skipKnownEvent(body, hint, fingerprinter)) {
-            Span span = parseSpan(json, start, fingerprinter);
+            Span span = parseSpan(json, start, body.length, fingerprinter);
             hint = new Hint(span.fingerprint, span.unsignedOffset, internEvent(span, json));
             hints[hintIndex] = hint;
             body.offset = span.end;
@@ -151,7 +151,7 @@ public final class EventTable {
         }
         int unsignedStart = body.offset + hint.unsignedOffset;
         int end = UsualUnsigned.findEventEnd(body.json, unsignedStart);
-        if (end < 0) {
+        if (end < 0 || end > body.length) {
             return false;
         }
         fingerprinter.addBytes(body.json, body.offset, unsignedStart);
@@ -161,8 +161,8 @@ public final class EventTable {
         return matches;
     }
 
-    private static Span parseSpan(byte[] json, int start, Fingerprinter fingerprinter) {
-        try (JsonParser parser = JsonMapper.shared().createParser(json, start, json.length - start)) {
+    private static Span parseSpan(byte[] json, int start, int length, Fingerprinter fingerprinter) {
+        try (JsonParser parser = JsonMapper.shared().createParser(json, start, length - start)) {
             parser.nextToken();
             int unhashedStart = start;
             int unsignedOffset = 0;

@@ -12,10 +12,17 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class ResponseBody extends InputStream {
     final byte[] json;
+    final int length;
     int offset;
 
     public ResponseBody(byte[] json) {
+        this(json, json.length);
+    }
+
+    /** Reads the first {@code length} bytes of {@code json}. */
+    ResponseBody(byte[] json, int length) {
         this.json = json;
+        this.length = length;
     }
 
     public JsonParser createParser() {
@@ -26,16 +33,16 @@ public final class ResponseBody extends InputStream {
 
     @Override
     public int read() {
-        return offset < json.length ? json[offset++] & 0xFF : -1;
+        return offset < length ? json[offset++] & 0xFF : -1;
     }
 
     @Override
     public int read(byte[] target, int targetOffset, int maxLength) {
-        if (offset == json.length) {
+        if (offset == length) {
             return -1;
         }
         int count = 0;
-        while (count < maxLength && offset < json.length) {
+        while (count < maxLength && offset < length) {
             byte value = json[offset++];
             target[targetOffset + count++] = value;
             if (value == '[') {
@@ -47,10 +54,10 @@ public final class ResponseBody extends InputStream {
 
     /** Skips white space, and returns the next byte without consuming it, or -1. */
     int peekByte() {
-        while (offset < json.length && " \t\r\n".indexOf(json[offset]) >= 0) {
+        while (offset < length && json[offset] <= ' ' && " \t\r\n".indexOf(json[offset]) >= 0) {
             offset++;
         }
-        return offset < json.length ? json[offset] & 0xFF : -1;
+        return offset < length ? json[offset] & 0xFF : -1;
     }
 
     /** Consumes a comma if one is next. */

@@ -21,7 +21,7 @@ public final class SyncClients implements AutoCloseable {
     private static final int RETRY_DELAY_MILLIS = 200;
 
     /** Bounds what reading a large gap takes from servers on the same host. */
-    private static final int CORES_PER_THREAD = 4;
+    private static final int CORES_PER_THREAD = 2;
 
     private final EventLoopGroup eventLoops = HttpEndpoint.createEventLoops(
             "sync", Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD));
@@ -87,7 +87,7 @@ public final class SyncClients implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // handleResponse catches every failure.
+    @SuppressWarnings("FutureReturnValueIgnored") // readResponse catches every failure.
     private final class Client {
         final int server;
         final int user;
@@ -112,13 +112,18 @@ public final class SyncClients implements AutoCloseable {
                 accessToken = client.accessToken();
                 since = null;
             }
-            client.withEndpoint(endpoint).syncEvents(since, LONG_POLL_MILLIS).whenComplete((json, failure) -> {
-                if (failure == null) {
-                    handleResponse(json);
-                } else if (!initialSync.completeExceptionally(failure)) {
-                    scheduleRequest(RETRY_DELAY_MILLIS);
-                }
-            });
+            client.withEndpoint(endpoint)
+                    .syncEvents(since, LONG_POLL_MILLIS, this::readResponse)
+                    .whenComplete((isReadable, failure) -> {
+                        if (failure == null) {
+                            if (isReadable) {
+                                initialSync.complete(null);
+                                scheduleRequest(pollDelayMillis);
+                            }
+                        } else if (!initialSync.completeExceptionally(failure)) {
+                            scheduleRequest(RETRY_DELAY_MILLIS);
+                        }
+                    });
         }
 
         void scheduleRequest(int delayMillis) {
@@ -127,19 +132,19 @@ public final class SyncClients implements AutoCloseable {
             }
         }
 
-        void handleResponse(byte[] json) {
+        /** Records a response, and returns false if it is unreadable. */
+        boolean readResponse(byte[] json, int length) {
             long nowMicros = clock.getMicros();
             try {
-                SyncResponse response = SyncResponse.parseResponse(json, table);
+                SyncResponse response = SyncResponse.parseResponse(json, length, table);
                 response.timelines().forEach(timeline -> recordTimeline(timeline, nowMicros));
                 since = response.nextBatch();
             } catch (RuntimeException exception) {
                 errors.add("server " + server + " sent an unreadable /sync response: " + exception);
                 initialSync.completeExceptionally(exception);
-                return;
+                return false;
             }
-            initialSync.complete(null);
-            scheduleRequest(pollDelayMillis);
+            return true;
         }
 
         void recordTimeline(SyncResponse.Timeline timeline, long nowMicros) {

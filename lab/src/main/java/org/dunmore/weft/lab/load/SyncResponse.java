@@ -11,10 +11,10 @@ import tools.jackson.core.JsonToken;
 record SyncResponse(String nextBatch, List<Timeline> timelines) {
     record Timeline(String roomId, boolean limited, List<EventTable.Entry> events) {}
 
-    static SyncResponse parseResponse(byte[] json, EventTable table) {
+    static SyncResponse parseResponse(byte[] json, int length, EventTable table) {
         String nextBatch = null;
         List<Timeline> timelines = new ArrayList<>();
-        ResponseBody body = new ResponseBody(json);
+        ResponseBody body = new ResponseBody(json, length);
         try (JsonParser parser = body.createParser()) {
             parser.nextToken();
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {

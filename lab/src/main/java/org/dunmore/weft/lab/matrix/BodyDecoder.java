@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 
 /** Decompresses response bodies. Netty's decompressor would create a native context and a window for each response. */
 final class BodyDecoder {
@@ -19,19 +19,22 @@ final class BodyDecoder {
 
     private BodyDecoder() {}
 
-    /** Throws {@link ZstdException} if a compressed body is malformed or decodes to more than {@code maxBytes}. */
-    static byte[] decodeBody(FullHttpResponse response, int maxBytes) {
+    /**
+     * Returns the body from index 0 to the limit of a buffer that this thread's next call may overwrite. Throws {@link
+     * ZstdException} if a compressed body is malformed or decodes to more than {@code maxBytes}.
+     */
+    static ByteBuffer decodeBody(FullHttpResponse response, int maxBytes) {
         byte[] body = ByteBufUtil.getBytes(response.content());
         return response.headers().contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true)
                 ? DECODER.get().decompressFrame(body, maxBytes)
-                : body;
+                : ByteBuffer.wrap(body);
     }
 
-    private byte[] decompressFrame(byte[] frame, int maxBytes) {
+    private ByteBuffer decompressFrame(byte[] frame, int maxBytes) {
         while (true) {
             try {
-                return Arrays.copyOf(
-                        buffer, context.decompressByteArray(buffer, 0, buffer.length, frame, 0, frame.length));
+                return ByteBuffer.wrap(
+                        buffer, 0, context.decompressByteArray(buffer, 0, buffer.length, frame, 0, frame.length));
             } catch (ZstdException exception) {
                 if (exception.getErrorCode() != Zstd.errDstSizeTooSmall() || buffer.length >= maxBytes) {
                     throw exception;

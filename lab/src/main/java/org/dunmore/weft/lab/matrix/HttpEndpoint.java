@@ -31,7 +31,9 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -82,6 +84,12 @@ public final class HttpEndpoint {
 
     /** Returns the body of a 200 response. Any other status fails the future with {@link HttpStatusException}. */
     public CompletableFuture<byte[]> sendRequest(HttpMethod method, String path, @Nullable String token, byte[] body) {
+        return sendRequest(method, path, token, body, (bytes, length) -> Arrays.copyOf(bytes, length));
+    }
+
+    /** Like the other overload, with the result of {@code reader} instead of a copy of the body. */
+    <T> CompletableFuture<T> sendRequest(
+            HttpMethod method, String path, @Nullable String token, byte[] body, BodyReader<T> reader) {
         FullHttpRequest request =
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(body));
         request.headers()
@@ -92,16 +100,23 @@ public final class HttpEndpoint {
         if (token != null) {
             request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
         }
-        Exchange exchange = new Exchange(request);
+        Exchange<T> exchange = new Exchange<>(request, reader);
         eventLoop.execute(exchange::startRequest);
         return exchange.result;
     }
 
+    /** Reads a response body on the event loop. {@code bytes} are valid up to {@code length}, and only during the call. */
+    @FunctionalInterface
+    public interface BodyReader<T> {
+        T readBody(byte[] bytes, int length);
+    }
+
     /** One request and its response. Confined to the event loop. */
     @SuppressWarnings("FutureReturnValueIgnored") // Closing or releasing a connection has no failure to handle.
-    private final class Exchange {
+    private final class Exchange<T> {
         final FullHttpRequest request;
-        final CompletableFuture<byte[]> result = new CompletableFuture<>();
+        final BodyReader<T> reader;
+        final CompletableFuture<T> result = new CompletableFuture<>();
 
         @Nullable
         Channel channel;
@@ -109,7 +124,8 @@ public final class HttpEndpoint {
         @Nullable
         Future<?> timeout;
 
-        Exchange(FullHttpRequest request) {
+        Exchange(FullHttpRequest request, BodyReader<T> reader) {
+            this.reader = reader;
             this.request = request;
         }
 
@@ -132,15 +148,16 @@ public final class HttpEndpoint {
             });
         }
 
+        @SuppressWarnings("ByteBufferBackingArray") // decodeBody wraps an array from index 0.
         void completeRequest(FullHttpResponse response) {
-            byte[] body = BodyDecoder.decodeBody(response, MAX_RESPONSE_BYTES);
+            ByteBuffer body = BodyDecoder.decodeBody(response, MAX_RESPONSE_BYTES);
             releaseConnection(HttpUtil.isKeepAlive(response));
             int status = response.status().code();
             if (status == 200) {
-                result.complete(body);
+                result.completeAsync(() -> reader.readBody(body.array(), body.limit()), Runnable::run);
             } else {
-                result.completeExceptionally(
-                        new HttpStatusException(describeRequest(), status, new String(body, UTF_8)));
+                result.completeExceptionally(new HttpStatusException(
+                        describeRequest(), status, new String(body.array(), 0, body.limit(), UTF_8)));
             }
         }
 
@@ -171,7 +188,7 @@ public final class HttpEndpoint {
 
     private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         @Nullable
-        Exchange exchange;
+        Exchange<?> exchange;
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {

@@ -114,8 +114,10 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
     }
 
     /** Long-polls {@code /sync}. A null {@code since} requests an initial sync. */
-    public CompletableFuture<byte[]> syncEvents(@Nullable String since, int timeoutMillis) {
-        return getBytes(since == null ? "/sync" : "/sync?timeout=" + timeoutMillis + "&since=" + encodeSegment(since));
+    public <T> CompletableFuture<T> syncEvents(
+            @Nullable String since, int timeoutMillis, HttpEndpoint.BodyReader<T> reader) {
+        String query = since == null ? "" : "?timeout=" + timeoutMillis + "&since=" + encodeSegment(since);
+        return endpoint.sendRequest(HttpMethod.GET, PREFIX + "/sync" + query, accessToken, NO_BODY, reader);
     }
 
     public static String encodeSegment(String text) {

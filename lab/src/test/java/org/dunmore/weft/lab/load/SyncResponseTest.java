@@ -32,7 +32,8 @@ class SyncResponseTest {
                  "timeline":{"events":[%s, %s,%s],"limited":true}},"!empty":{}}},"next_batch":"n"}""".formatted(renderEvent("é}", 1), renderEvent("é}", 2000), renderEvent("altered", 1));
         try (RecordFile file = new RecordFile(directory, "events")) {
             EventTable table = new EventTable(file, Map.of("b", 5), (_, _) -> false);
-            SyncResponse response = SyncResponse.parseResponse(json.getBytes(UTF_8), table);
+            SyncResponse response =
+                    SyncResponse.parseResponse(json.getBytes(UTF_8), json.getBytes(UTF_8).length, table);
 
             EventTable.Entry first = new EventTable.Entry(0, 0, ID, 5, 9);
             SyncResponse.Timeline expected =
@@ -86,7 +87,11 @@ class SyncResponseTest {
     private static List<Integer> readIndexes(EventTable table, String events) {
         String json =
                 "{\"rooms\":{\"join\":{\"!r\":{\"timeline\":{\"events\":[" + events + "]}}}},\"next_batch\":\"n\"}";
-        return SyncResponse.parseResponse(json.getBytes(UTF_8), table).timelines().getFirst().events().stream()
+        return SyncResponse.parseResponse((json + "stale").getBytes(UTF_8), json.length(), table)
+                .timelines()
+                .getFirst()
+                .events()
+                .stream()
                 .map(EventTable.Entry::index)
                 .toList();
     }
