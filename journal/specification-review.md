@@ -117,3 +117,14 @@ measurement above gives about 300 bytes a reply, so that limit holds to within a
 - **Wrong guess:** that it also accepts the legacy formats. This build refused a version 0.7 frame.
 - The provider resets its buffer after a failed verification, and reports a bad signature as `false` or `SignatureException`.
   `Ed25519.verify` handles both. Nothing to fix.
+
+## Second pass
+
+After the day's speed work, the changes in `storage`, `transport`, `http`, `crypto` and `codec` were read again, and the client and TLS
+reproductions above were repeated on 73926fc with the same results. One new leak of a zstd context, in `ZstdWriter`, had the same fix.
+
+| Change | Assessment |
+|---|---|
+| Responses are encoded without `HttpServerCodec` | Its other duties are kept: `HEAD` has no body, and a request with both `Content-Length` and `Transfer-Encoding` gets 400 and a close. Both were tried live |
+| `Sha256` calls a private method of the provider | In 2.5.0 it has no state, and the caller checks the bounds. An upgrade that removes it fails at the start |
+| zstd writes into the output buffer | The bound is reserved first |
