@@ -40,6 +40,7 @@ final class SyncBatch {
     private final SyncOptions options;
     private final SyncToken since;
     private final boolean isInitial;
+    private final boolean skipsBacklogs;
     private final int maxPageBytes;
     private final long startNanos = System.nanoTime();
     private final InviteUpdates invites;
@@ -69,19 +70,23 @@ final class SyncBatch {
 
     private record Window(RoomReader reader, int endPosition) {}
 
-    /** {@code sinceToken} is null in an initial sync. */
+    /** {@code sinceToken} is null in an initial sync. With {@code skipsBacklogs}, no long backlog advances. */
     SyncBatch(
             TimelineServices services,
             Viewer viewer,
             SyncUser user,
             SyncOptions options,
-            @Nullable SyncToken sinceToken) {
+            @Nullable SyncToken sinceToken,
+            boolean skipsBacklogs) {
+        this.skipsBacklogs = skipsBacklogs;
         this.services = services;
         this.viewer = viewer;
         this.user = user;
         this.options = options;
         isInitial = sinceToken == null;
-        maxPageBytes = services.pageSizes().getMaxBytes(viewer);
+        maxPageBytes = skipsBacklogs
+                ? RoomUpdate.TYPICAL_CHUNK_BYTES
+                : services.pageSizes().getMaxBytes(viewer);
         since = Objects.requireNonNullElse(sinceToken, SyncToken.EMPTY);
         invites = new InviteUpdates(since.invites());
         latestJoinTimestamp = since.latestJoinTimestamp();
@@ -122,7 +127,7 @@ final class SyncBatch {
 
     /** Prepares for the client's next request, if this response leaves a backlog. */
     void prefetchNextPages() {
-        if (hasBacklog) {
+        if (hasBacklog && !skipsBacklogs) {
             services.pageSizes().recordPage(viewer, byteCount);
             List<RoomUpdate> updates = joinedRooms.stream()
                     .filter(update -> update.hasChunks() && update.hasBacklog())
@@ -222,7 +227,9 @@ final class SyncBatch {
         int remainingCount = pages.size();
         for (Page page : pages) {
             RoomUpdate update = new RoomUpdate(page.reader, options);
-            int freeBytes = Math.max(0, maxPageBytes - byteCount);
+            int freeBytes = skipsBacklogs && page.countBacklog() > RenderCache.CHUNK_LENGTH
+                    ? 0
+                    : Math.max(0, maxPageBytes - byteCount);
             update.readPage(
                     page.cursor,
                     freeBytes == 0 ? 0 : Math.max(freeBytes / remainingCount--, RoomUpdate.TYPICAL_CHUNK_BYTES),

@@ -65,7 +65,7 @@ final class SyncEndpoint {
         return token != null ? token : services.tokens().parseToken(since, viewer, "since");
     }
 
-    /** One request. It is either scheduled or a waiter of its user. */
+    /** One request. It is scheduled or a waiter of its user, or both while it waits for a turn to read a backlog. */
     private final class Poll implements SyncUser.Waiter, Runnable {
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final Viewer viewer;
@@ -78,6 +78,9 @@ final class SyncEndpoint {
         private @Nullable SyncToken token;
 
         private boolean closed;
+
+        /** Non-null while it is in the queue. */
+        private @Nullable Runnable bulkTask;
 
         Poll(Viewer viewer, SyncUser user, SyncOptions options, @Nullable SyncToken token, int timeoutMillis) {
             this.viewer = viewer;
@@ -99,8 +102,12 @@ final class SyncEndpoint {
             long earliestMillis = user.lastResponseMillis + MIN_RESPONSE_INTERVAL_MILLIS;
             long now = time.getMonotonicMillis();
             if (backlog > MAX_LIVE_BACKLOG) {
-                services.workQueue().addBulkTask(this);
-            } else if (backlog > 0 && isLongPoll && now < earliestMillis) {
+                queueBulkTask();
+                if (token == null || options.fullState() || !isLongPoll) {
+                    return;
+                }
+            }
+            if (backlog > 0 && isLongPoll && now < earliestMillis) {
                 var _ = eventLoop.schedule(
                         () -> services.workQueue().addLiveTask(this), earliestMillis - now, TimeUnit.MILLISECONDS);
             } else {
@@ -110,6 +117,23 @@ final class SyncEndpoint {
 
         @Override
         public void run() {
+            if (bulkTask == null || services.workQueue().isBulkDelayed()) {
+                tryResponding();
+            }
+        }
+
+        private void queueBulkTask() {
+            if (bulkTask == null && !closed) {
+                bulkTask = () -> {
+                    bulkTask = null;
+                    tryResponding();
+                };
+                services.workQueue().addBulkTask(bulkTask);
+            }
+        }
+
+        /** While the request is queued for a bulk turn, it is answered only if rooms without a long backlog have updates. */
+        private void tryResponding() {
             if (closed) {
                 return;
             }
@@ -117,9 +141,9 @@ final class SyncEndpoint {
                 // The access token may have been revoked during the wait.
                 services.userData().requireValidToken(viewer);
                 if (token == null && !indexJoinedRooms()) {
-                    services.workQueue().addBulkTask(this);
+                    queueBulkTask();
                 } else {
-                    handleBatch(new SyncBatch(services, viewer, user, options, token));
+                    handleBatch(new SyncBatch(services, viewer, user, options, token, bulkTask != null));
                 }
             } catch (RuntimeException e) {
                 close();
@@ -132,6 +156,9 @@ final class SyncEndpoint {
                 closed = true;
                 user.pollCount--;
                 user.removeWaiter(this);
+                if (bulkTask != null) {
+                    services.workQueue().removeBulkTask(bulkTask);
+                }
             }
         }
 
@@ -175,9 +202,13 @@ final class SyncEndpoint {
                 close();
                 response.complete(batch.toResponse(tokenText));
                 batch.prefetchNextPages();
-            } else if (batch.hasBacklog()) {
-                services.workQueue().addBulkTask(this);
-            } else {
+                return;
+            }
+            if (batch.hasBacklog()) {
+                queueBulkTask();
+            }
+            user.removeWaiter(this);
+            if (now < deadlineMillis) {
                 services.registry().subscribeUser(user, token.cursors());
                 user.addWaiter(this);
             }

@@ -2,6 +2,8 @@ package org.dunmore.weft.server.client.timeline;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs reading work in short turns, between which the event loop serves its sockets. Live tasks go ahead of bulk tasks,
- * which take turns in order. A request has at most one task here, so the connection limit bounds the queues.
+ * which take turns in order. A request has at most one task in each, so the connection limit bounds the queues.
  */
 final class WorkQueue {
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -21,15 +23,19 @@ final class WorkQueue {
     /** While packs wait for the CPU, the time of bulk tasks adds to the heal time of every server further down. */
     private static final int IMPORTING_PAUSE_FACTOR = 30;
 
-    /** Bounds the delay of a client's other rooms, which share a response with its backlog. */
+    /** Bounds the delay of initial syncs and history requests after a long turn. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** More bulk tasks than this do not fit in one turn. */
+    private static final int MAX_UNDELAYED_BULK_TASKS = 4;
 
     private final EventLoop eventLoop;
     private final ArrayDeque<Runnable> liveTasks = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> bulkTasks = new ArrayDeque<>();
+    private final LinkedHashSet<Runnable> bulkTasks = new LinkedHashSet<>();
     private final Supplier<RoomGateway.CatchUpState> catchUpState;
     private boolean scheduled;
     private boolean bulkPaused;
+    private boolean catchingUp;
 
     WorkQueue(EventLoop eventLoop, Supplier<RoomGateway.CatchUpState> catchUpState) {
         this.catchUpState = catchUpState;
@@ -44,6 +50,15 @@ final class WorkQueue {
     void addBulkTask(Runnable task) {
         bulkTasks.add(task);
         scheduleTurn();
+    }
+
+    void removeBulkTask(Runnable task) {
+        bulkTasks.remove(task);
+    }
+
+    /** Returns whether the last queued bulk task has to wait for a pause to end. */
+    boolean isBulkDelayed() {
+        return bulkPaused || (catchingUp && bulkTasks.size() > MAX_UNDELAYED_BULK_TASKS);
     }
 
     /** Calls {@code slice} now, and then as a bulk task until it returns a result or the future is cancelled. */
@@ -97,7 +112,8 @@ final class WorkQueue {
             case RECEIVING -> RECEIVING_PAUSE_FACTOR * turnNanos;
             case IMPORTING -> IMPORTING_PAUSE_FACTOR * turnNanos;
         };
-        if (pauseNanos > 0) {
+        catchingUp = pauseNanos > 0;
+        if (catchingUp) {
             bulkPaused = true;
             var _ = eventLoop.schedule(
                     this::resumeBulkTasks, Math.min(pauseNanos, MAX_PAUSE_NANOS), TimeUnit.NANOSECONDS);
@@ -109,10 +125,10 @@ final class WorkQueue {
         scheduleTurn();
     }
 
-    private static void runTasks(ArrayDeque<Runnable> tasks) {
+    private static void runTasks(SequencedCollection<Runnable> tasks) {
         long startNanos = System.nanoTime();
         while (!tasks.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS) {
-            tasks.remove().run();
+            tasks.removeFirst().run();
         }
     }
 }

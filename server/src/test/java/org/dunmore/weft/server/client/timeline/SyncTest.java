@@ -138,6 +138,31 @@ class SyncTest extends TwoServerRoom {
                 .allMatch(poll -> poll.getNow(null).body().toString().contains("hello"));
     }
 
+    @Test
+    void otherRoomsAreDeliveredWhileACatchUpPausesTheBacklog() {
+        RoomId quietRoom = creator.createRoom(alice);
+        SyncClient client = new SyncClient(alice, room);
+        List<String> expected = creator.sendTexts(room, "x".repeat(300), 6000);
+        west.catchUpState = RoomGateway.CatchUpState.IMPORTING;
+        client.syncOnce();
+
+        CompletableFuture<TestUser.Reply> poll = startLongPoll(client.token);
+        assertThat(poll).isNotDone();
+        creator.sendText(quietRoom, "urgent");
+        west.runTasks();
+        JsonNode response = poll.getNow(null).assertOk();
+        assertThat(response.at("/rooms/join").propertyNames()).containsExactly(quietRoom.toString());
+
+        client.token = response.get("next_batch").stringValue();
+        poll = startLongPoll(client.token);
+        west.catchUpState = RoomGateway.CatchUpState.NONE;
+        west.advanceSeconds(1);
+        assertThat(poll.getNow(null).assertOk().at("/rooms/join").propertyNames())
+                .containsExactly(room.toString());
+        client.catchUp();
+        assertThat(client.getTexts()).isEqualTo(expected);
+    }
+
     private CompletableFuture<TestUser.Reply> startLongPoll(String token) {
         return alice.startRequest("/sync?timeout=30000&since=" + token);
     }

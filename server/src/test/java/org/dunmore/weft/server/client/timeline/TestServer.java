@@ -38,6 +38,7 @@ final class TestServer implements TimeSource, CommitGate {
     final ServerIdentity identity;
     final TestUserData userData = new TestUserData();
     final List<RoomGateway.RemoteInvite> remoteInvites = new ArrayList<>();
+    RoomGateway.CatchUpState catchUpState = RoomGateway.CatchUpState.NONE;
     String acceptEncoding = "gzip, zstd";
     long wallMillis = 1_800_000_000_000L;
     final List<CompletableFuture<Boolean>> offers = new ArrayList<>();
@@ -190,6 +191,7 @@ final class TestServer implements TimeSource, CommitGate {
                 new Class<?>[] {RoomGateway.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
+                    case "getCatchUpState" -> catchUpState;
                     case "getInvites" -> remoteInvites;
                     case "prepareSend" -> awaitDurable();
                     case "offerEvent" -> {
