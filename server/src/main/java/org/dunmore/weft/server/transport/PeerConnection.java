@@ -32,7 +32,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final FederationTls tls;
     private final Listener listener;
     private final boolean outbound;
-    private final BbrStartupMonitor startupMonitor = new BbrStartupMonitor();
     private @Nullable SslHandler sslHandler;
     private long id;
     private long sampleBytes;
@@ -106,7 +105,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         long elapsedNanos = sampleBytes < RATE_SAMPLE_BYTES ? 0 : System.nanoTime() - sampleStartNanos;
         if (elapsedNanos >= RATE_SAMPLE_NANOS && channel.isOpen()) {
             TcpOptions.limitUnsentBytes(channel, sampleBytes * 1e9 / elapsedNanos);
-            TcpOptions.restartBbrIfNeeded(channel, startupMonitor);
             sampleStartNanos += elapsedNanos;
             sampleBytes = 0;
         }

@@ -8,14 +8,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** The Linux socket options of federation connections. */
 public final class TcpOptions {
-    private static final String BBR = "bbr";
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
     private static final int TCP_CA_NAME_MAX = 16;
@@ -35,7 +33,7 @@ public final class TcpOptions {
         Epoll.ensureAvailability();
         Channel probe = new EpollSocketChannel();
         try {
-            return selectCongestionControl(probe, BBR);
+            return selectBbr(probe);
         } finally {
             probe.unsafe().closeForcibly();
         }
@@ -46,7 +44,7 @@ public final class TcpOptions {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         limitUnsentBytes(channel, 0);
-        selectCongestionControl(channel, BBR);
+        selectBbr(channel);
     }
 
     static void limitUnsentBytes(Channel channel, double bytesPerSecond) {
@@ -59,18 +57,8 @@ public final class TcpOptions {
         return (int) Math.ceilDiv(((EpollSocketChannel) channel).tcpInfo().rtt(), 1000);
     }
 
-    /** Starts BBR afresh if {@code monitor} asks for that. Selecting the algorithm in use would not reset it. */
-    static void restartBbrIfNeeded(Channel channel, BbrStartupMonitor monitor) {
-        EpollTcpInfo info = ((EpollSocketChannel) channel).tcpInfo();
-        if (monitor.shouldRestart(info.sndSsthresh(), info.totalRetrans(), info.rtt())
-                && selectCongestionControl(channel, BBR)) {
-            selectCongestionControl(channel, "reno");
-            selectCongestionControl(channel, BBR);
-        }
-    }
-
-    private static boolean selectCongestionControl(Channel channel, String algorithm) {
-        byte[] name = Arrays.copyOf(algorithm.getBytes(UTF_8), TCP_CA_NAME_MAX);
+    private static boolean selectBbr(Channel channel) {
+        byte[] name = Arrays.copyOf("bbr".getBytes(UTF_8), TCP_CA_NAME_MAX);
         try {
             return channel.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(name));
         } catch (ChannelException e) {
