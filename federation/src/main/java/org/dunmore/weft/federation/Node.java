@@ -304,6 +304,11 @@ public final class Node implements Protocol, RoomGateway {
         }
 
         @Override
+        public long getLastBulkMillis() {
+            return replicator.getLastBulkMillis();
+        }
+
+        @Override
         public boolean onStreamMessage(Connection connection, Message message) {
             return replicator.routeStreamMessage(connection, message);
         }

@@ -21,6 +21,8 @@ public final class RoomBudget {
     /** More than a pack of 4,096 events with long, incompressible bodies. */
     private static final int EARNED_CREDIT_BYTES = 1 << 20;
 
+    private static final int MIN_GAP_PACK_EVENTS = 32;
+
     private final Backoff faults = new Backoff(1000, 300_000);
     private long suspendedUntil = Scheduler.DISTANT_PAST;
     private String evidence = "";
@@ -30,6 +32,7 @@ public final class RoomBudget {
     private long mergeIntervalEnd = Scheduler.DISTANT_PAST;
     private int progressCreditBytes = PROGRESS_CREDIT_BYTES;
     private boolean lastPackUseful = true;
+    private boolean lastGapPackUseful = true;
     private long servedCount;
     private long servingIntervalEnd = Scheduler.DISTANT_PAST;
 
@@ -83,7 +86,13 @@ public final class RoomBudget {
     /** Records an imported pack, which is useful if at least half of its events were new. */
     public void recordPack(int eventCount, int newCount) {
         lastPackUseful = 2 * newCount >= eventCount;
-        if (lastPackUseful) {
+        if (eventCount >= MIN_GAP_PACK_EVENTS) {
+            lastGapPackUseful = lastPackUseful;
+        }
+        if (!lastGapPackUseful) {
+            // Live events between replayed packs would otherwise renew the credit.
+            progressCreditBytes = 0;
+        } else if (lastPackUseful) {
             progressCreditBytes = EARNED_CREDIT_BYTES;
         }
     }

@@ -20,6 +20,9 @@ public final class Connection {
     /** The overhead that a repeated response is charged, which holds such responses to 500 kB/s. */
     public static final int SENT_BYTES_PER_COST = 10;
 
+    /** Over a long round trip, that is 12.5 kB/s after a burst of 500 kB. */
+    private static final int COST_PER_DISTANT_BYTE = 4;
+
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -207,6 +210,11 @@ public final class Connection {
             responseDeadline = Scheduler.NEVER;
             livenessAlarm.wakeNow();
         }
+    }
+
+    /** Returns the overhead of a response that the peer could request again and again, to fill a slow link. */
+    public long getResponseCost(long byteCount) {
+        return peer.hasShortRoundTrip() ? byteCount / SENT_BYTES_PER_COST : byteCount * COST_PER_DISTANT_BYTE;
     }
 
     /** Charges work that brought no new events. A peer over its budget waits, in all rooms. */

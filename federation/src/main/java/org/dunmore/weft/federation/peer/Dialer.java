@@ -231,7 +231,7 @@ public final class Dialer {
                 ? peer.getUncongestedRoundTripMillis()
                 : 3L * peer.roundTripMillis;
         return Math.max(useLongTimeout ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, pathMillis)
-                + (peer.hasShortRoundTrip() ? 0 : manager.getCongestionMillis());
+                + (peer.hasShortRoundTrip() ? 0 : manager.getMaxCongestionMillis());
     }
 
     private List<Dial> getDials(Peer peer) {

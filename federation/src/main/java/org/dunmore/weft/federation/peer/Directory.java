@@ -156,7 +156,7 @@ public final class Directory {
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
                 .toList()));
-        return records.size();
+        return records.size() + connection.getResponseCost((long) Long.BYTES * records.size());
     }
 
     long handleSummary(Connection connection, DirectorySummary message) {
@@ -169,7 +169,8 @@ public final class Directory {
         });
         sendRecords(connection, missing);
         return message.hashes().size()
-                + missing.stream().mapToLong(record -> record.length).sum() / Connection.SENT_BYTES_PER_COST;
+                + connection.getResponseCost(
+                        missing.stream().mapToLong(record -> record.length).sum());
     }
 
     long handleRecords(DirectoryRecords message) {

@@ -2,7 +2,9 @@ package org.dunmore.weft.federation.peer;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -44,6 +46,8 @@ public final class PeerManager {
     private static final double LINK_SHARE_SERVER_COUNT = 32;
     private static final long FAR_SILENCE_MILLIS = 15_000;
     private static final int MIN_CONNECTION_COUNT = 2;
+    private static final long RECONNECTION_MILLIS = 20_000;
+    private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
     private static final long SUSPICION_INTERVAL_MILLIS = 10_000;
 
     /** Receives what concerns rooms and requests. */
@@ -54,6 +58,9 @@ public final class PeerManager {
 
         /** Reports a change in a peer's reachability, distance or descriptor. */
         void onPeerChanged(Peer peer);
+
+        /** Returns when part of a large gap last arrived in any room. */
+        long getLastBulkMillis();
 
         /** Takes a message of a stream as soon as it is read, and returns whether it was one. */
         boolean onStreamMessage(Connection connection, Message message);
@@ -76,6 +83,7 @@ public final class PeerManager {
     private final Alarm heartbeatAlarm;
     private long lastConnectionId;
     private long nextSuspicionMillis;
+    private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
     private boolean storageAvailable = true;
 
     public PeerManager(NodeContext context, Listener listener) {
@@ -221,13 +229,29 @@ public final class PeerManager {
         return Math.min(distantCount, localCount);
     }
 
-    /** Returns the highest {@link Connection#getCongestionMillis} over a long round trip. */
+    /**
+     * Returns the {@link Connection#getCongestionMillis} of the link that a heal is using, or 0 outside a heal. It is the
+     * second highest over a long round trip, since one peer can be late on purpose.
+     */
     long getCongestionMillis() {
+        long now = scheduler.getNow();
+        if (now - lastRecoveryMillis > RECONNECTION_MILLIS
+                && now - listener.getLastBulkMillis() > MAX_BULK_PAUSE_MILLIS) {
+            return 0;
+        }
+        return listCongestionMillis().skip(1).findFirst().orElse(0L);
+    }
+
+    /** Returns the highest congestion over a long round trip. Use it only where a false value does no harm. */
+    long getMaxCongestionMillis() {
+        return listCongestionMillis().findFirst().orElse(0L);
+    }
+
+    private Stream<Long> listCongestionMillis() {
         return connections.values().stream()
                 .filter(connection -> !connection.getPeer().hasShortRoundTrip())
-                .mapToLong(Connection::getCongestionMillis)
-                .max()
-                .orElse(0);
+                .map(Connection::getCongestionMillis)
+                .sorted(Comparator.reverseOrder());
     }
 
     long allocateConnectionId() {
@@ -268,6 +292,7 @@ public final class PeerManager {
     }
 
     void notifyReachabilityChanged(Peer peer) {
+        lastRecoveryMillis = Math.max(lastRecoveryMillis, peer.getRecoveredMillis());
         listener.onPeerChanged(peer);
     }
 

@@ -19,6 +19,7 @@ final class GapRepair {
     private static final int FAR_PROGRESS_RATE = 3000;
     private static final int NEAR_PROGRESS_RATE = 20_000;
 
+    private static final long MAX_CONGESTION_DELAY_MILLIS = 4000;
     private static final long NEAR_STALL_MILLIS = 1500;
     private static final long FAR_STALL_MILLIS = 3000;
     private static final long STALL_ROUND_TRIPS = 6;
@@ -75,7 +76,8 @@ final class GapRepair {
                 continue;
             }
             long delay = replica.getRights().isJoined(link.getPeer().getName())
-                    ? replica.getDissemination().getRepairDelayMillis(link) + 2 * connection.getCongestionMillis()
+                    ? replica.getDissemination().getRepairDelayMillis(link)
+                            + getCongestionDelayMillis(link, connection, now)
                     : 0;
             long missingSince = link.announcedTips.getMissingSinceMillis(now - delay, connection);
             long dueMillis = Math.max(missingSince + delay, link.getBudget().getSuspendedUntil());
@@ -97,6 +99,12 @@ final class GapRepair {
             graftLink(best, now);
         }
         return nextMillis;
+    }
+
+    /** Without a large gap, a needless graft costs little, and the wait would recur at each hostile relay. */
+    private long getCongestionDelayMillis(RoomLink link, Connection connection, long now) {
+        long delay = 2 * connection.getCongestionMillis();
+        return isBacklogRecent(link, now) ? delay : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS);
     }
 
     private void graftLink(RoomLink link, long now) {

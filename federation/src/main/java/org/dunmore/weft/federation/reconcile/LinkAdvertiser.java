@@ -28,6 +28,7 @@ import org.dunmore.weft.federation.wire.Message.RoomProof;
 final class LinkAdvertiser {
     private static final int BUSY_TIP_COUNT = 4;
     private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
+    private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long BACKLOG_INTERVAL_MILLIS = 1000;
 
     private final RoomReplica replica;
@@ -99,14 +100,21 @@ final class LinkAdvertiser {
         return Scheduler.NEVER;
     }
 
+    /** A tree's own links must reveal a withheld event soon, even on a link that an attacker fills. */
+    private long getCongestionDelayMillis(Connection current) {
+        long delay = CONGESTED_ANNOUNCE_FACTOR * current.getCongestionMillis();
+        return link.getMode() == LinkMode.NONE || replica.getBacklogCount(null) > 0
+                ? delay
+                : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS);
+    }
+
     private long announceTips(Connection current, long now) {
         Room room = replica.getRoom();
         boolean changed = announcedLength != room.getLength();
         if ((!changed && announcedAllTips) || !replica.getRights().isJoined(peer.getName())) {
             return Scheduler.NEVER;
         }
-        long interval = replica.getDissemination().getAnnounceIntervalMillis(link)
-                + CONGESTED_ANNOUNCE_FACTOR * current.getCongestionMillis();
+        long interval = replica.getDissemination().getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
         long dueMillis = lastAnnounceMillis + interval;
         if (link.getMode() == LinkMode.NONE && !peer.hasShortRoundTrip() && replica.isJoined()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.

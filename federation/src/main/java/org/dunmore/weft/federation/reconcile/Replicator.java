@@ -96,10 +96,7 @@ public final class Replicator {
 
     /** Returns when part of a large gap last arrived in any room. */
     public long getLastBulkMillis() {
-        return replicas.values().stream()
-                .mapToLong(RoomReplica::getLastBulkMillis)
-                .max()
-                .orElse(Scheduler.DISTANT_PAST);
+        return streams.getTransfer().getLastHoldOffMillis();
     }
 
     public void publishAppended() {

@@ -366,7 +366,8 @@ public final class RoomLink {
                 boolean permitted = replica.getRights().isJoined(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
                 source.send(new Heads(roomId, heads));
-                return HeadsBuilder.estimateCost(room, heads);
+                return HeadsBuilder.estimateCost(room, heads)
+                        + source.getResponseCost((long) Head.TYPICAL_BYTES * heads.size());
             }
             case Heads heads -> {
                 return acceptHeads(heads.heads());
