@@ -11,7 +11,7 @@ Plumtree's neighbors are a ring and near peers, so after a heal about half of al
 election must then suppress them. I did not build it. A nearest-neighbor tree needs no election: if each server's parent must rank above
 it, only one server of a side can lack a parent, so only that one reconnects. The same rule gives one edge for each slow link in normal
 operation. Lazy links, grafts and duplicate pruning are kept from Plumtree, but only as repair.
-[dissemination-comparison.md](dissemination-comparison.md) measures it against origin-direct delivery.
+[dissemination-comparison.md](dissemination-comparison.md) measures it against origin-direct delivery. [congestion.md](congestion.md) covers its timers.
 
 The rank is by room, not global. A global rank would share connections between rooms, but the same few servers would then be the root
 and the crossing of every room.
