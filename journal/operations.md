@@ -19,13 +19,16 @@ a backup in root's home. Changing the owner afterwards leaves the same damage if
 
 ## ARM64
 
-conda-forge's cache had no ARM64 Java, and Debian 12 has only 17. Debian 13 has 25.
+Debian 12 has only Java 17, so the runtime is Debian 13's. The emulated machine is slow: a command takes about 20 s.
 
 | Attempt | Result |
 |---|---|
 | `qemu-aarch64-static` 7.2 | All native libraries load and a server starts. Its first dial fails, because the emulator lacks `IP_BIND_ADDRESS_NO_PORT` |
 | `qemu-system-aarch64`, Cortex-A72, Debian's 6.12 kernel | `weft prepare` exceeded its timeout of 300 s, and said nothing about that. It is now 30 minutes, and named |
-| The same again | ARMRESULT |
+| `scripts/test-operations.sh ARCHIVE` in that machine, run 1 | Three servers federate; backup, restore and `verify` pass. The HTTPS step failed, and the script hid its error. I did not find the cause |
+| Run 2, with errors shown | Everything passes, HTTPS with RSA and ECDSA included, up to the demo, for which my root file system lacked `setsid` |
+| Run 3, with 8 virtual cores on a loaded host | The servers federate, but one handshake is abandoned and repeated, and the script fails on that warning |
+| The demo alone, on the same | Its six servers do not start within the launcher's 120 s |
 
 Nothing was measured on ARM64 hardware.
 

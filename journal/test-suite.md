@@ -18,7 +18,7 @@ Six busy processes beside twenty others on two cores, twice each:
 | In the same session | 6.5–8.5% of a core |
 | Each with `setsid` | 1.5–1.6% |
 
-My first attempt at this measurement showed the opposite. It ran on cores that other jobs of my own session were using.
+My first attempt at this measurement showed the opposite. It ran on cores that other jobs in the same Linux session were using.
 
 ## Options
 
