@@ -182,7 +182,7 @@ public final class TrafficGenerator {
             permits.acquireUninterruptibly();
             // The observer sends the message of a removed user, so that moderation does not lower the rate.
             trackSend(sendAs.apply(user)
-                    .thenCompose(outcome -> outcome == EventSender.Outcome.REFUSED && user != server
+                    .thenCompose(outcome -> needsResend(outcome) && user != server
                             ? sendAs.apply(server)
                             : CompletableFuture.completedFuture(outcome))
                     .thenAccept(outcome -> {
@@ -192,6 +192,13 @@ public final class TrafficGenerator {
                                             + "; the error is in the run record's sends");
                         }
                     }));
+        }
+
+        /** A 403 after a retry, as when the server closed an idle connection, leaves a send unconfirmed. */
+        boolean needsResend(EventSender.Outcome outcome) {
+            return source == EventSender.Source.FILL
+                    ? outcome != EventSender.Outcome.CONFIRMED
+                    : outcome == EventSender.Outcome.REFUSED;
         }
 
         void scheduleStateChange(ActiveRoom room, boolean isCreatorActive) {
