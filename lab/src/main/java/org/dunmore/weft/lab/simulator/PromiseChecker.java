@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -189,11 +190,18 @@ final class PromiseChecker {
             require(origin.equals(server), "P5: %s stored %s, which %s never wrote", server, event.getId(), origin);
             require(event.isAccepted(), "P2: %s wrote the unauthorized event %s", server, event.getId());
             require(
-                    event.isMerge() || room.getTipIds().size() == 1,
+                    event.isMerge() || room.getTipIds().size() == 1 || isFullFirstMemberEvent(event),
                     "P2: %s wrote %s without citing every tip",
                     server,
                     event.getId());
         }
+    }
+
+    /** A server that is not joined may not start its chain with a merge event, so its join cites only what fits. */
+    private static boolean isFullFirstMemberEvent(StoredEvent event) {
+        return event.getSequence() == 1
+                && event.getBody().type().equals(EventTypes.MEMBER)
+                && event.getParentPositions().length == Event.MAX_PARENTS;
     }
 
     /** The tips are the events that nothing cites, and each carries a signature that covers its chain. */
