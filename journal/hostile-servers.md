@@ -95,4 +95,5 @@ through a relay. `AttackBenchmark 1`, the largest honest node at the end of the 
 | State events, relayed | 15,939 | 10,046 | 7 | 919 | 10,920 | 16.17 |
 
 Part of that is caches, which are bounded. Branches and state events are not: colluders can add them for as long as they keep their keys. The worst delivery through a relay had been 4,620 ms
-before the changes for congested links; I did not trace the difference.
+before the changes for congested links; I did not trace the difference. After the fix of the congestion estimate it was 2,310 ms, and the five
+rows retained 0.42, 1.66, 2.47, 8.00 and 12.72 MiB.

@@ -131,3 +131,12 @@ Requiring a receipt catches it: 17 failures in 1,000 seeds, of which 3 also fail
 invite, or that recovered its own leave after a wipe never offered its events. `RemovalTest.lastEventsArriveAfterARestart` shows the effect itself, and fails with the bug.
 
 Each scripted regression test in `RemovalTest`, `WithheldLeaveTest` and `HostileJoinSourceTest` was run with its fix removed, and failed.
+
+## Fresh seeds while the protocol changed
+
+| Seeds | Failures | Causes |
+|---|---|---|
+| 8,001 to 20,000 | 4 | Joins that queued behind each other's timeouts (2); a wrong new check; a congestion estimate that a short cut left high for 100 s |
+| 20,001 to 60,000 | 5 | That estimate (1 traced, and 3 that passed after its fix); the rights check above |
+| 60,001 to 90,000 | 1 | **A leak**, which the old rights check would have missed: a ban did not make streams re-read their rights, so a user banned during a join's fetch got later events |
+| 100,001 to 122,000 | 3 | A server behind NAT pinged a metered parent only after 300 s; a wiped metered server with one, hostile, connection; a join that cited 64 of more tips, which the protocol requires |
