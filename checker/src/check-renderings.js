@@ -3,7 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import { getRedactedContent, isOriginalContent } from "./client-content.js";
 import { getRenderedEvent, SYNTHETIC } from "./decode-renderings.js";
 import { MEMBER, REDACTION } from "./event-types.js";
-import { computeId, formatId, getServerName, parseEventId } from "./identifiers.js";
+import { computeId, formatId, parseEventId } from "./identifiers.js";
 import { isShowable } from "./room.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
@@ -41,7 +41,7 @@ function findAlteredField(line, event, isRedacted) {
 }
 
 /** @param {Context} context @param {RenderedEvent} line @param {RoomEvent} event @param {boolean} isRedacted */
-function checkRendering({ report, run, possibleModeration }, line, event, isRedacted) {
+function checkRendering({ report, run, possibleModeration, lostStateKeys }, line, event, isRedacted) {
   const possible = possibleModeration[event.room.index];
   /** @param {import("./report.js").CheckName} check @param {string} message */
   const addViolation = (check, message) =>
@@ -56,13 +56,16 @@ function checkRendering({ report, run, possibleModeration }, line, event, isReda
   // Otherwise the exports may lack a redaction, target or ban that a client saw.
   if (!run.isConverged) return;
   const because = event.room.eventsById.get(parseEventId(line.redactedBecause));
-  if (line.redactedBecause !== undefined && !(because && possible.redactions.get(because) === event)) {
+  const isExplained = because
+    ? possible.redactions.get(because) === event
+    : line.redactedBecause === undefined || (run.hasLocalDiskLoss && run.mayLoseEventsOf(line.redactionSender));
+  if (!isExplained) {
     addViolation("redaction", `redacted because of ${line.redactedBecause}, which has no effect`);
   }
   if (event.type === REDACTION && isShowable(event) && !possible.redactions.has(event)) {
     addViolation("redaction", "a client received a redaction that has no effect in any state");
   }
-  if (line.isLabeled && !possible.bannedUsers.has(event.sender)) {
+  if (line.isLabeled && !possible.bannedUsers.has(event.sender) && !lostStateKeys.has(`${MEMBER} ${event.sender}`)) {
     addViolation("label", `labeled, but ${event.sender} was never banned`);
   }
 }
@@ -148,9 +151,7 @@ export function decodeEventList(context, table, { room, server, event_index_delt
     const { event } = rendering;
     const { id, sender } = /** @type {RoomEvent | RenderedEvent} */ (event ?? rendering.line);
     const location = { room, server, event_id: formatId(id) };
-    const origin = run.serversByName.get(getServerName(String(sender)));
-    // Only an honest origin with its disk must have brought the event back.
-    const mayBeLost = offset < lostDiskEnd && origin && (!origin.isHonest || origin.diskLosses.length > 0);
+    const mayBeLost = offset < lostDiskEnd && run.mayLoseEventsOf(sender);
     if (progress && isValidSynthetic(context, room, rendering)) {
       report.addCount("synthetic_deliveries");
     } else if (event && event.room !== rooms[room]) {

@@ -23,6 +23,7 @@ function decodeRenderingLine(line) {
     redacts: line.redacts,
     /** @type {string | undefined} */
     redactedBecause: line.unsigned?.redacted_because?.event_id,
+    redactionSender: line.unsigned?.redacted_because?.sender,
     isLabeled: line.unsigned?.[BAN_LABEL] === true,
     isSynthetic: line.unsigned?.[SYNTHETIC] === true,
   };
@@ -45,6 +46,7 @@ export function getRenderedEvent(columns, row) {
     contentJson: columns.contentJson[row],
     redacts: columns.redacts[row],
     redactedBecause: columns.redactedBecause[row],
+    redactionSender: columns.redactionSender[row],
     isLabeled: columns.isLabeled[row],
     isSynthetic: columns.isSynthetic[row],
   };

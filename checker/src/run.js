@@ -1,6 +1,7 @@
 // run.json of docs/run-record.md, and the fault schedule that its steps imply.
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
+import { getServerName } from "./identifiers.js";
 
 /** @typedef {{startMs: number, endMs: number}} Interval */
 /**
@@ -54,6 +55,13 @@ export class Run {
         : [],
     );
     this.#readFaults(json.steps);
+    this.hasLocalDiskLoss = this.servers.some((server) => server.isLocal && server.diskLosses.length > 0);
+  }
+
+  /** Only an honest origin with its disk must bring an event back to a server that lost it. @param {unknown} sender */
+  mayLoseEventsOf(sender) {
+    const origin = this.serversByName.get(getServerName(String(sender)));
+    return origin !== undefined && (!origin.isHonest || origin.diskLosses.length > 0);
   }
 
   /** The path of one of this host's record files. @param {string} name */

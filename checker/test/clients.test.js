@@ -153,6 +153,20 @@ for (const [sender, progressMs, expectedChecks] of [
     },
   );
 }
+for (const [sender, expectedChecks] of [
+  [MEMBER, []],
+  [CREATOR, ["redaction"]],
+]) {
+  testRecord(
+    `a redaction by ${sender} is gone after a wipe`,
+    expectedChecks,
+    ({ record, builder, delivered, second }) => {
+      const redaction = builder.addEvent(sender, "m.room.redaction", { redacts: second.eventId });
+      delivered[3] = renderEvent(second, { content: {}, unsigned: { redacted_because: renderEvent(redaction) } });
+      addSteps(record, 1, 9500, ["kill", "wipe_disk", "start"]);
+    },
+  );
+}
 for (const [field, value] of Object.entries({
   content: { msgtype: "m.text", body: "other" },
   sender: CREATOR,
