@@ -17,8 +17,7 @@ Two servers, each pinned to one core, healing 200,000 events a side. CPU seconds
 | C1 only, with SHA-256 from the native provider (**chosen**) | 2.9–3.1 |
 
 C1 has no SHA intrinsic, which is why the provider matters only there. With 150 servers and 60,000 events a side on separate cores,
-C2 healed in 7.2 s and C1 in 5.7 s. The price is that C1's code stays slower for good, so the warm target of 1.5 s is out of reach
-with these options.
+C2 healed in 7.2 s and C1 in 5.7 s. I thought that this put the warm target of 1.5 s out of reach. It did not: see below.
 
 ## Parents cost more than events
 
@@ -38,7 +37,75 @@ measured apart, and the machines' speeds differ by up to a factor of two.
 | Caches of relayed packs and causal pasts | 11.5, with a slow machine at the cut |
 | Row cache and a write window | 6.9–8.3 |
 
-## What remains
+## Halving the CPU of a heal
 
-The server at the cut imports one gap and builds the packs of the other. Building is about 30% of its CPU, and collection 12–25%.
-Packs built during the split, when the core is idle, would remove the first. That is the next thing to try.
+### Method
+
+A rig ran two real servers, each pinned to one core. Behind a firewall rule each imported 200,000 events from 75 origins in packs of
+four, as live traffic, with 20 parents an event and 0.2% state changes. Each also took 25 sends a second, and no client synced. The figure is
+the CPU of a server from the heal until both had the gap.
+
+The host's load was 30–100 on 32 cores, and equal runs differed by up to 50%. So each version ran at the same time as its predecessor,
+three times, on alternating cores. Compare within a row only. Builds also include the commits of others in between.
+
+### What each step gains
+
+| Step | CPU before, s | After | Mean | Confirm p99 before; after, ms | Full collections after |
+|---|---|---|---|---|---|
+| [Stored packs](stored-packs.md) (`5ab5e83`) | 5.87, 5.42, 4.83 | 4.29, 4.25, 4.41 | −20% | 393–437; 311–327 | 2, from 3–4 |
+| One-shot SHA-256, counting sort of parents, checks on arrays, hashing in slices (`ac7c943`) | 3.79, 3.58, 3.98 | 3.50, 3.12, 3.71 | −9% | 284–337; 154–199 | 1–2 |
+| A small cache for written segments, compression in place (`c993b43`) | 3.06, 3.05, 3.12 | 3.24, 2.29, 2.81 | −10% | 93–189; 85–114 | 1 |
+| Larger survivor spaces, no class unloading (`c993b43`) | 2.70, 3.52, 3.22 | 2.92, 3.38, 3.62 | +5% | 93–200; 98–191 | 0–1 |
+| ID tables in the heap, fewer branch samples, earlier loop compilation (`4ef213a`) | 3.62, 3.53, 3.28 | 2.96, 3.12, 3.32 | −10% | 88–236; 112–132 | 0 |
+| All of them | 4.97, 4.43, 5.19 | 3.19, 2.81, 2.27 | −43% | 352–552; 75–95 | 0 |
+
+The survivor spaces gain no CPU. I kept them for the pauses and for memory, which fell from 234 to 187 MiB.
+With a syncing client the heap still fills up to its soft limit, and the peak is 231–237 MiB.
+
+`heal-pair` on an idle 32-core machine, in alternating runs with fills at 8,000 events a second:
+
+| Version | Heal, s | CPU of the busier server, s |
+|---|---|---|
+| `aa3e0a4` | 2.84, 2.78, 2.84 | 2.81, 2.76, 2.62 |
+| `839c819` | 1.84, 1.50, 1.53 | 1.70, 1.42, 1.46 |
+| `839c819`, a second cut and heal in the same processes | 1.47, 1.23, 1.28 | 1.43, 1.16, 1.28 |
+
+### Findings
+
+- **The provider's `MessageDigest` cost more than the hash.** It copies input of up to 1,024 bytes to a buffer and clears that with
+  `Arrays.fill`, which C1 compiles to a loop: 3.3% of a heal, against 1.6% for hashing the same bytes. `Sha256` now calls the provider's private
+  one-shot function through a method handle. A version of the provider without it fails at the first hash, and so in every test.
+- **The sort of parents gained little.** Its share went from 2.5% to 1.9%.
+- **Slices matter more to latency than speed does.** Hashing in three slices took confirm p50 from 113–126 to 28–31 ms.
+- **The rig missed a cost that 400 servers showed.** There, scans of the stored ID index took up to 21% of a heal, against 2% in the rig.
+  I had assumed that live events cite only signed events, and cached those positions. The likely cause of the misses is that servers get
+  the same events with different pack boundaries, and so with different signatures. The hash tables of the last 390,000 events now stay in 3 MiB of heap.
+
+### What did not help
+
+| Attempt | Result |
+|---|---|
+| C2 only for the import's classes, by compiler directives | 4.92 s against 5.25, one run each, which is within the noise. The profile kept its shape. |
+| C2 for everything, after 105 s of 320–440 sends a second in all and with a syncing client | Live traffic used 4–9% less of the event loop after the first 45 s. The heal that followed took 5.24 CPU-seconds against 4.02, and 247 MiB against 231. |
+| Transparent huge pages | No difference beyond the noise in two runs of `IngestBenchmark`. |
+
+### What remains
+
+A profile of `c993b43` in the rig, in percent of 2.8 CPU-seconds on the busy host:
+
+| Work | Share |
+|---|---|
+| RocksDB: log, memtable, flush and compaction | 14 |
+| Event IDs: sort, encode and two hashes | 13 |
+| Rows: encode and compress | 9 |
+| Young collections | 8 |
+| Sockets, TLS and the rig's requests | 8 |
+| C1 compiler | 7 |
+| Authorization | 6 |
+| Signatures, 75 a pack | 6 |
+| Decoding | 4 |
+| Serving the other side | 4 |
+| Everything else, such as indexes, look-ups and the other checks | 21 |
+
+No single item is large. Warm, `heal-pair` takes 5.8–7.2 µs an event, against 2–5 for the prototype, which neither authorizes nor serves
+nor has sockets. An import still allocates about 2 KB an event. Flat arrays in place of a pack's eight objects an event are the next step.

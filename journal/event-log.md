@@ -10,10 +10,11 @@ The prior measurements put three RocksDB keys an event at 14 µs, and one index 
 **Positions, not hashes, inside a server.** A row names its parents by distance. Only the edge of a pack needs IDs.
 
 **The ID index is written in generations.** 8,192 entries become 256 values, by the first byte of the ID: one write for 32 events.
-A look-up of an old ID scans 1/256 of the index. The alternative, a key an event, was not built: its measured price alone exceeds
-the whole import's budget. The cost showed up where I had not expected it. In a heal the newest 16,384 events are a third of a second of
+A look-up of an old ID scans 1/256 of the index. The alternative, a key an event, costs 4 µs more an event
+([stored-packs.md](stored-packs.md#layouts)). The cost showed up where I had not expected it. In a heal the newest 16,384 events are a third of a second of
 bulk, so the parents of *live* events fall out of the in-memory tables, and the scans took 4.8% of all CPU (and 0.6 s on the
-server at the cut). A cache of the positions of recent signed events removes those scans, since live events cite only such events.
+server at the cut). A cache of the positions of recent signed events removed most of those scans, but not with 400 servers. The hash tables of
+recent generations replaced it ([cold-ingest.md](cold-ingest.md#findings)).
 
 **Rows, first as appended, now by segment.** The first layout stored each append as one value and read 256 rows by a range scan.
 Serving a gap that had arrived live meant 200,000 iterator steps: `loadSegment` was 12.0% of the CPU outside the compiler in a
@@ -21,10 +22,10 @@ Serving a gap that had arrived live meant 200,000 iterator steps: `loadSegment` 
 segment's pieces use keys that the next segment overwrites. I rejected deleting the pieces, because a scan pays for tombstones
 as for values.
 
-**Packs are not stored as received.** The starting design suggested it. A server needs each event's ID, branch and frontier by position, and
+**Packs are stored beside the rows, not in their place.** The starting design suggested it. A server needs each event's ID, branch and frontier by position, and
 must serve any suffix of any chain, so a stored pack would need a second structure beside it and a decode for each look-up. Rows cost
-about 0.6 µs an event to compress (5.6% of the ingest benchmark). Received packs are kept in a small cache for relaying. Storing packs
-was not built, so this is an argument and not a measurement.
+about 0.6 µs an event to compress (5.6% of the ingest benchmark). At first received packs were only cached for relaying.
+[stored-packs.md](stored-packs.md) measures what storing them gains.
 
 **Branches.** A set of events that is causally closed is a prefix of each linear run of each chain, so it is an array of sequences, with or
 without forks. The same array is a peer's holdings, an event's causal past and a removed server's rights.

@@ -51,3 +51,27 @@ everything which passes through the segment, pack and render caches lives long e
 With 24 servers and 60,000 events a side, the highest peak was 229 MiB. The soft limit is a poor fit for 5,000 syncing clients on one
 server: their waiting requests are promoted, and a full collection of 160–300 ms runs every 3 s (`sync.md`). A higher `-Xms` makes
 those collections rarer but not shorter; that case is unsolved.
+
+## Promotion
+
+**Problem.** A heal ran three or four full collections of 70–90 ms, and they set its confirm p99. Each young collection promoted about
+3 MB: the pack in progress and the newest segments did not fit a survivor space of 2.4 MiB.
+
+Written segments now have their own cache of 1.25 MiB, and the survivor spaces have 6 MiB each, out of the same young generation.
+[cold-ingest.md](cold-ingest.md#what-each-step-gains) has the figures. A heal without clients then mostly runs no full collection. With a syncing
+client it still runs one, and a server of `federation` ran about seven in a whole run, of about 140 ms each.
+
+| Also tried | Result |
+|---|---|
+| `-XX:MaxTenuringThreshold=2`, under live load on an overloaded host | Young pauses of 17 instead of 22 ms, but 14% more promotion. Not kept, because promotion causes the long pauses. |
+| The cache without training data; without class linking | The file shrinks from 53 to 51 and 48 MiB. Without linking, peak memory stayed at 234 MiB. Not kept. |
+
+## Heap for each room
+
+With 1,150 rooms a server peaked at 268–274 MiB, and now at 246. Each room pinned the last segment that it had read, and started its next
+segment at the size of a full one. The ID table grew by a factor of four. Bit sets of resolved states took 16 MB in chunks of 2,048
+bits, and now have chunks of 512. Of that gain, the chunks and a lower `MaxHeapFreeRatio` together gave 18 MiB.
+
+That ratio is now 25% instead of 35%. It matters above 63 MB of live data, and trades memory for more frequent full collections. In a `federation`
+run before these two changes, live data was 55 MB at the median and 80 at most, and the highest peak 262 MiB. The open segments of all rooms
+are still in the heap, without a common limit.
