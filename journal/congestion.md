@@ -48,6 +48,11 @@ On real servers, 150 on 32 cores then healed in 17.5 and 16.8 s with 0.8 of the 
 In a simulated federation of 80 servers in 8 sites, keeping working lazy links after a heal and announcing less often took the handshakes across
 the cut from 1,004 to 331, and the bytes from 2.2 to 1.35 times those permitted.
 
+In the hour's backlog on 400 servers, two relays took 72 and 77 s where the median took 27, and received twice the bytes. Their children had grafted
+around them, so every tree neighbor held all that they lacked, and each stream that was dropped for duplicates reopened within seconds. Such a
+stream now stays closed while another brings a large gap. For a simulated relay behind 3 Mbit/s, 2.03 and 1.53 copies became 1.73 and 1.25. Behind
+400 kbit/s with a short round trip it still receives 2.7 to 5 copies, because a duplicate shows only when a whole pack has arrived.
+
 ## Every hint is also an attack
 
 Each of these was found by the simulator or the audit within an hour of the change that caused it.

@@ -118,6 +118,7 @@ final class GapRepair {
         fastBeforeTrial = isImportingFast(link, now);
         if (fastBeforeTrial || isProgressing(link, now)) {
             trials.recordFailure(now);
+            lastUselessTrialMillis = fastBeforeTrial ? now : lastUselessTrialMillis;
             trialLink = link.getPeer().hasShortRoundTrip() && !fastBeforeTrial ? null : link;
             rateBeforeTrial = Math.max(rate, transfer.getMeanRate());
         }

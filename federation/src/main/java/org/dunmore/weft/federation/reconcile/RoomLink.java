@@ -46,6 +46,9 @@ public final class RoomLink {
 
     private static final int MESSAGE_COST = 20;
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
+    /** How long a stream that another overtook stays closed while a large gap arrives. */
+    private static final long MAX_YIELD_MILLIS = 30_000;
+
     private static final long GRAFT_IDLE_MILLIS = 10_000;
 
     /** How long a stream that repaired a gap may go on carrying new events. */
@@ -74,6 +77,7 @@ public final class RoomLink {
     private String joiningUser = "";
     private boolean grafted;
     private long lastActiveMillis;
+    private long lastOvertakenMillis = Scheduler.DISTANT_PAST;
     private boolean needsHeads;
     private boolean awaitsHeads;
     private Set<ServerKey> suspectedForkOrigins = Set.of();
@@ -310,6 +314,7 @@ public final class RoomLink {
         duplicateScore = Math.max(0, duplicateScore + (overtaken ? eventCount : 0) - 3 * newCount);
         if (duplicateScore >= MAX_DUPLICATE_SCORE) {
             LOGGER.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
+            lastOvertakenMillis = replica.getNow();
             restartStream();
         }
     }
@@ -445,6 +450,13 @@ public final class RoomLink {
         }
         if (now < restartBackoff.getEndMillis()) {
             return restartBackoff.getEndMillis();
+        }
+        if (now - lastOvertakenMillis < MAX_YIELD_MILLIS
+                && !grafted
+                && joinCallback == null
+                && replica.isReceivingLargeGap()) {
+            // The neighbors of a lagging relay all hold what it lacks. A copy from each would make it lag further.
+            return now + RoomReplica.BUSY_INTERVAL_MILLIS;
         }
         if (!needsHeads) {
             subscribe(current);

@@ -365,6 +365,10 @@ public final class RoomReplica {
         return false;
     }
 
+    boolean isReceivingLargeGap() {
+        return hasQueuedPacks() || inboundStreams.stream().anyMatch(stream -> stream.getLargeBacklogCount() > 0);
+    }
+
     void addSendingLink(RoomLink link) {
         sendingLinks.add(link);
     }

@@ -69,6 +69,33 @@ class ContactTest {
         simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
     }
 
+    /** The others repair around the slow server, so each of its tree neighbors comes to hold all that it lacks. */
+    @Test
+    void laggingRelayDoesNotFetchACopyFromEachNeighbor() {
+        int slowIndex = 4;
+        int serverCount = 6;
+        Fixture fixture = Fixture.create(serverCount);
+        Simulation simulation = fixture.simulation();
+        List<SimulatedServer> slow = simulation.selectServers(slowIndex);
+        List<SimulatedServer> others = simulation.getServers().stream()
+                .filter(server -> !slow.contains(server))
+                .toList();
+        simulation.runFor(20_000);
+        fixture.getNetwork().addLink(slow, others, 3_000_000, 10, 0);
+        long startBytes = fixture.getNetwork().countBytes(others, slow);
+
+        int batchCount = 180;
+        for (int batch = 0; batch < batchCount; batch++) {
+            simulation.await(fixture.getUser(others.get(batch % others.size()).getIndex())
+                    .sendMessages(fixture.roomId(), 200, 600));
+            simulation.runFor(10);
+        }
+        simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
+
+        long copyBytes = (long) (batchCount * 200 * (600 * 4.7 / 8 + 18));
+        assertThat(fixture.getNetwork().countBytes(others, slow) - startBytes).isLessThan(3 * copyBytes / 2);
+    }
+
     @Test
     void serversBehindNatConvergeThroughMemberWithAddress() {
         Simulation simulation = new Simulation(1, 3);
