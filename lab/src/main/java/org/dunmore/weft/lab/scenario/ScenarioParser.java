@@ -68,7 +68,13 @@ final class ScenarioParser {
     static Scenario readScenario(Path file) throws IOException {
         try {
             return parseScenario(Files.readString(file));
-        } catch (IllegalArgumentException | JacksonException exception) {
+        } catch (JacksonException exception) {
+            String location = exception.getLocation() == null
+                    ? ""
+                    : ", line " + exception.getLocation().getLineNr();
+            throw new IllegalArgumentException(
+                    file + location + ": invalid JSON: " + exception.getOriginalMessage(), exception);
+        } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
         }
     }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.network.Link;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +71,12 @@ class ScenarioParserTest {
         assertThatThrownBy(() -> ScenarioParser.parseScenario(SCENARIO.replace(original, replacement)))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void syntaxErrorNamesTheLine(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("scenario.json"), "{\n\"seed\": 1,\n}");
+        assertThatThrownBy(() -> ScenarioParser.readScenario(file)).hasMessageContaining("line 3: invalid JSON");
     }
 
     @Test
