@@ -1,7 +1,7 @@
 # Capacity of one server
 
 **Problem.** Find the highest load with a confirm p99 of at most 20 ms and a delivery p99 of at most 50 ms. The aims are 5,000
-sends a second and 5,000 syncing clients. **No measured load met both limits**, on a shared host and disk with unpinned servers.
+sends a second and 5,000 syncing clients. In the first round **no measured load met both limits**, on a shared host and disk with unpinned servers.
 
 ## Figures
 
@@ -48,3 +48,44 @@ At 5,000 deliveries a second and 80–94% host CPU, without the warm-up. CPU is 
 - The concurrent collectors shorten pauses, but need more than one core or more than 256 MiB, and delivery gets worse.
 
 The rest of the profile is flat. Next: reuse the objects of a waiting request for each connection, so that nothing is promoted.
+
+## Second round
+
+The figures above came from a host on which up to 37% of the CPU time was stolen. On an idle 32-core machine, aa3e0a4 already met the limits
+at 1,000 sends a second. There, with two pinned servers, four scenarios side by side on one disk, windows of 20 s and three alternating
+runs, p99 in milliseconds was as follows. No run had a violation. 2c7143c also has new collector options and a faster import.
+
+| Load of each server | Confirm, aa3e0a4 | Confirm, 2c7143c | Delivery, aa3e0a4 | Delivery, 2c7143c | CPU of both, s |
+|---|---|---|---|---|---|
+| 5,000 clients, 1,250 deliveries a second | 19, 21, 66 | 12, 15, 14 | 31, 28, 142 | 18, 21, 24 | 14–16 to 11 |
+| 2,500 | 22, 23, 29 | 13, 13, 15 | 59, 93, 88 | 21, 21, 22 | 23–24 to 17–18 |
+| 5,000 | 131, 71, 106 | **14, 13, 16** | 157, 123, 156 | **24, 23, 31** | 34–35 to 25–27 |
+| 150 clients in 129 rooms, 400 events a second | 17, 16, 18 | 7, 8, 8 | 38, 32, 37 | 17, 19, 19 | 37–40 to 29–30 |
+| 1,000 sends and 1,000 imports a second | 19, 15, 20 | **12, 11, 12** | 31, 28, 41 | **25, 24, 25** | 42–44 to 37–38 |
+| 2,000 | 73, 37, 63 | 34, 34, 39 | 119, 69, 109 | 63, 62, 72 | 46–48 to 45–46 |
+| 3,000 | 188, 111, 130 | 141, 151, 100 | 457, 296, 304 | 260, 380, 195 | 48 to 47–48 |
+| 5,000, not sustained | 9,478, 6,894, 9,798 | 3,645, 6,840, 6,300 | 9,495, 6,906, 9,814 | 3,734, 6,853, 6,398 | 54–57 to 51–54 |
+
+**5,000 clients meet the limits; 5,000 sends a second do not.** A window of 20 s may hold no full collection. One takes about 200 ms with
+5,000 connections, so a longer run meets the limits only while they are over 20 s apart, which was not measured. Resident memory was at most 232 MiB.
+
+| Change | Effect by itself, from profiles on the shared host |
+|---|---|
+| A waiting request keeps no `Request`, timer or set entry. Subscriptions, the timer, the options and the last token live in `SyncUser` | About 330 bytes a request in a class histogram; I had estimated 1,300 before. With the rows below, full collections in a run went from 9 to 5 |
+| A response is encoded into one buffer | Encoding went from 5.3% of the process to 1.6% |
+| The inbox knows which users have invites; each membership change had cost every user a store scan | 1.2% to nothing |
+| Rooms and users carry the stream position of their last receipt and account data | Not measured: the lab's clients send no receipts. With real clients, every sync had planned all rooms |
+| At most one response in 10 ms for a user | Not measured apart. Delivery p50 at 1,000 sends a second rose from 4.5–6.0 to 8.4–8.7 ms |
+| Pages render into a cache of 768 KiB, apart from history | Not measured apart |
+
+`SyncUser` and `SyncRoom` are plain mutable holders of that state, written by the endpoint and the registry.
+
+I expected promotion to end. It only fell to about 2 MB a second, before the collector's options changed; I attribute the rest to the caches
+through which every event passes. Half of a young collection scans the cards that 5,000 long-lived connections dirty.
+
+Tried once each on the shared host, and not adopted: transparent huge pages (7% less CPU), `Unsafe` for Netty (no change), and C2
+(delivery was worse in a run of 60 s; it compiles on the same core).
+
+**Sends.** At saturation the profile is flat: the commit thread 11%, import and packs 18%, socket calls 7%, HTTP decoding 6%, collections 6%,
+the transaction look-up 5%, signing 4% and JSON 4%. Batches shrink as the load falls, so the core is busy even at 1,000 a second. No single
+change would double the rate. About 8% of this scenario's sends are refused first, because moderators remove their senders.

@@ -81,3 +81,4 @@ A profile of `heal-150`, where servers run the C1 compiler only, showed that ren
 escaping strings, and 7% in a store scan for invites in every sync. Small objects of strings are now recognized without a tree, ASCII strings are copied without the
 encoder, and users without invites are remembered. Together, in `SyncBenchmark gap 1 gzip` with C1, loop CPU went from 2.99, 2.57, 2.95 s to 2.24, 2.09, 2.34 s. The first two
 were not measured apart, and that benchmark has no invite store. Deflating, 21% of that profile, is unchanged. `gap-delivery.md` and `capacity.md` continue from here.
+Chunks are now also compressed with zstd, and their cache is 3 MiB.
