@@ -51,7 +51,7 @@ The rest of the profile is flat. Next: reuse the objects of a waiting request fo
 
 ## Second round
 
-The figures above came from a host on which up to 37% of the CPU time was stolen. On an idle 32-core machine, aa3e0a4 already met the limits
+The shared host is unfit for these limits: one sample showed 37% of its CPU time stolen. On an idle 32-core machine, aa3e0a4 already met the limits
 at 1,000 sends a second. There, with two pinned servers, four scenarios side by side on one disk, windows of 20 s and three alternating
 runs, p99 in milliseconds was as follows. No run had a violation. 2c7143c also has new collector options and a faster import.
 

@@ -113,9 +113,8 @@ message that cites none of the gap still waits behind what arrived before it. Ot
 
 ### Limits that remain
 
-- A chunk with an event of the reader is not shared, because it may need a transaction ID. With 40 syncing users a server who each
-  sent 5,000 messages of a fill, clients needed 75 s after the servers.
+- A chunk with an event of the reader is not shared, because it may need a transaction ID. With 40 syncing users a server who had sent 200,000 messages together in a fill, clients needed 75 s after the servers.
 - Clients share a chunk only within 3 MiB of each other. In `SyncBenchmark gap 150` on the overloaded host they drifted apart, and the loop
   took 17.6, 21.5 and 25.3 s before and 15.5, 21.2 and 14.5 s after. In step they had taken 6–7 s (`sync.md`).
-- At 400 servers, observers finished 3.6 s after the servers with one large room, but 44 s after them with the hour's backlog and up to 25 s
+- At 400 servers, observers finished 3.6 s after the servers with one large room, but 44 s after them with the hour's backlog and about 25 s
   in the eight-site run. Two servers with 88 rooms did not reproduce that: 872 chunks were rendered and 846 used. The runner is the suspect.
