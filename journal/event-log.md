@@ -30,7 +30,7 @@ about 0.6 µs an event to compress (5.6% of the ingest benchmark). At first rece
 **Branches.** A set of events that is causally closed is a prefix of each linear run of each chain, so it is an array of sequences, with or
 without forks. The same array is a peer's holdings, an event's causal past and a removed server's rights.
 
-**A causal past is memoized.** The first version scanned every row back to the split for each ban. Labelling a gap for a client
+**A causal past is memoized.** The first version scanned every row back to the split for each ban. Labeling a gap for a client
 then took 11% of a server's CPU in `heal-150`, in pauses of hundreds of milliseconds. The walk now visits only ancestors and stops at the cached
 past of any state event.
 

@@ -16,7 +16,7 @@ Only the last was built. The others were rejected on paper, for the reasons give
 | Store keys sorted by (timestamp, ID) | Wrong as soon as a child is older than its parent, which one fast clock causes |
 | Keys sorted by the greatest key among an event's ancestors | Orders the groups, but not inside one. One event dated 3000 puts all later history in one group. Nesting keys fixes that, but falling timestamps make a key as long as the chain |
 | Merge the log's sorted runs while reading | No index, and fast with correct clocks. A hostile origin makes as many runs as events, and every request pays |
-| Fractional labels as store keys | One write an event, and relabelling when 200,000 events go into one interval |
+| Fractional labels as store keys | One write an event, and relabeling when 200,000 events go into one interval |
 | **A list of blocks, and a map from position to block** | Chosen |
 
 A block holds 512 keys. The heap has one summary a block (greatest key, position range), so the search for "the first later event with

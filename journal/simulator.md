@@ -126,7 +126,7 @@ The reviewer had not written the simulator. Each check was tightened as far as t
 
 `simulate` also reported "0 passed, 0 failed" and exit code 0 if a run failed in its constructor.
 
-**The planted bug that was missed.** The guess above was right in effect: in small federations the members connect to a server that has left anyway, and fetch what it announces.
+**The injected bug that was missed.** The guess above was right in effect: in small federations the members connect to a server that has left anyway, and fetch what it announces.
 Requiring a receipt catches it: 17 failures in 1,000 seeds, of which 3 also failed without the bug. Those were real. A server that left before it knew of any member, that declined an
 invite, or that recovered its own leave after a wipe never offered its events. `RemovalTest.lastEventsArriveAfterARestart` shows the effect itself, and fails with the bug.
 

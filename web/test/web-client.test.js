@@ -271,7 +271,7 @@ test("a moderator removes a message, and bans and seals a user across a split", 
   await findMessage(member, "spam behind the split").getByText("without knowledge of the sender's ban").waitFor();
 });
 
-test("an automatic seal is labelled, and a moderator can replace it", async () => {
+test("an automatic seal is labeled, and a moderator can replace it", async () => {
   const api = await cluster.logInUser(0, "creator");
   const members = await api.callApi("GET", `/rooms/${roomId}/members?membership=ban`);
   await api.callApi("PUT", `/rooms/${roomId}/state/org.dunmore.weft.seal/user:${spammer.id}`, {

@@ -102,7 +102,7 @@ public final class Node implements Protocol, RoomGateway {
         outbox = new MembershipOutbox(context, peers);
         directOffers = new DirectOffers(context, peers);
         removalSearch = new RemovalSearch(context, peers, replicator);
-        peers.start();
+        peers.publishDescriptor();
         DirectorySweep.startIfNeeded(context, peers);
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
@@ -240,7 +240,7 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public CompletableFuture<byte[]> query(String serverName, byte[] request) {
+    public CompletableFuture<byte[]> sendQuery(String serverName, byte[] request) {
         return requests.sendQuery(serverName, request);
     }
 
@@ -336,7 +336,7 @@ public final class Node implements Protocol, RoomGateway {
                     return replicator.handleMessage(connection, roomMessage);
                 }
                 default -> {
-                    // The rest of a stream that this server has cancelled.
+                    // The rest of a stream that this server has canceled.
                     return message instanceof PackChunk chunk ? chunk.bytes().length / 500 : 0;
                 }
             }

@@ -41,7 +41,7 @@ public interface RoomGateway {
     void addInviteListener(Consumer<String> listener);
 
     /** Sends an opaque request of at most 4 KiB to another server. Fails with {@link RemoteFailureException}. */
-    CompletableFuture<byte[]> query(String serverName, byte[] request);
+    CompletableFuture<byte[]> sendQuery(String serverName, byte[] request);
 
     /** Sets the function from a peer's name and request to the response, which is at most 256 KiB. */
     void setQueryHandler(BiFunction<String, byte[], byte[]> handler);

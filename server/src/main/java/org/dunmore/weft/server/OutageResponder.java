@@ -19,8 +19,9 @@ final class OutageResponder implements AutoCloseable, CommitGate {
         router.setExceptionMapper(_ -> new MatrixException(
                 503, "M_UNKNOWN", "the server is recovering from a full disk or another failure; retry later"));
         // A failure to bind is reported by the next instance, which binds the same addresses.
-        var _ = new HttpServer(eventLoop, this, router, HttpLimits.DEFAULT).bind(addresses.client(), setup.clientTls());
-        var _ = new HttpServer(eventLoop, this, router, HttpLimits.DEFAULT).bind(addresses.admin(), null);
+        var _ = new HttpServer(eventLoop, this, router, HttpLimits.DEFAULT)
+                .bindListener(addresses.client(), setup.clientTls());
+        var _ = new HttpServer(eventLoop, this, router, HttpLimits.DEFAULT).bindListener(addresses.admin(), null);
     }
 
     @Override

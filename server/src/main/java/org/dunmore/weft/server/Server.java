@@ -27,7 +27,7 @@ public final class Server implements AutoCloseable {
     private Server(ServerSetup setup, ProtocolDecorator decorator) {
         this.decorator = decorator;
         this.setup = setup;
-        instance = ServerInstance.open(setup, decorator);
+        instance = ServerInstance.openInstance(setup, decorator);
     }
 
     /** Returns when the server serves. Throws {@link ConfigException} or {@link StorageException}. */
@@ -87,7 +87,7 @@ public final class Server implements AutoCloseable {
                 }
             }
             try {
-                instance = ServerInstance.open(setup, decorator);
+                instance = ServerInstance.openInstance(setup, decorator);
                 return true;
             } catch (StorageException e) {
                 if (!Objects.equals(e.getMessage(), cause.getMessage())) {

@@ -52,7 +52,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     }
 
     /** Loads the state from the data directory and starts to listen. */
-    static ServerInstance open(ServerSetup setup, ProtocolDecorator decorator) {
+    static ServerInstance openInstance(ServerSetup setup, ProtocolDecorator decorator) {
         ServerInstance instance = new ServerInstance(setup, decorator);
         try {
             instance.startListeners(CompletableFuture.supplyAsync(instance::loadComponents, instance.eventLoop)
@@ -115,7 +115,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         try {
             return createComponents();
         } catch (RuntimeException e) {
-            committer.abort(e);
+            committer.abortCommits(e);
             throw e;
         }
     }
@@ -138,7 +138,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 new FederationTls(setup.identity(), setup.trustRoot()),
                 config.federation().listen().getAddress(),
                 committer,
-                committer::abort);
+                committer::abortCommits);
         driver = newDriver;
         newDriver.requestPoll();
         if (!committer.isStorageAvailable()) {
@@ -170,11 +170,11 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         InetSocketAddress boundFederation = awaitBinding(
                 "federation.listen",
                 federation,
-                Sockets.listen(eventLoop, federation, components.driver()::acceptChannel));
+                Sockets.openListener(eventLoop, federation, components.driver()::acceptChannel));
         InetSocketAddress boundAdmin =
-                awaitBinding("admin.listen", admin, components.adminServer().bind(admin, null));
-        InetSocketAddress boundClient =
-                awaitBinding("client.listen", client, components.clientServer().bind(client, setup.clientTls()));
+                awaitBinding("admin.listen", admin, components.adminServer().bindListener(admin, null));
+        InetSocketAddress boundClient = awaitBinding(
+                "client.listen", client, components.clientServer().bindListener(client, setup.clientTls()));
         addresses = new ListenAddresses(boundFederation, boundClient, boundAdmin);
         LOG.info(
                 "serving as {}: federation on {}, clients on {}, admin API on {}",

@@ -144,11 +144,11 @@ public final class ByteWriter {
     /** Makes {@link #getBuffer()} long enough for {@code additionalBytes} after {@link #size()}. */
     void ensureCapacity(int additionalBytes) {
         if (additionalBytes > buffer.length - size) {
-            grow(additionalBytes);
+            growBuffer(additionalBytes);
         }
     }
 
-    private void grow(int additionalBytes) {
+    private void growBuffer(int additionalBytes) {
         buffer = Arrays.copyOf(buffer, Math.max(size + additionalBytes, buffer.length * 2));
     }
 }

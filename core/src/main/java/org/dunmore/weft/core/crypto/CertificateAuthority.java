@@ -41,19 +41,20 @@ public final class CertificateAuthority {
     }
 
     /** Throws {@link MalformedDataException} if an argument breaks the profile. The first generation is 1. */
-    public ServerCertificate issue(String name, ServerKey key, int generation) {
-        return trustRoot.verify(signCertificate(startCertificate(createName(BCStyle.CN, name), key, generation)));
+    public ServerCertificate issueCertificate(String name, ServerKey key, int generation) {
+        return trustRoot.verifyCertificate(
+                signCertificate(startCertificate(createName(BCStyle.CN, name), key, generation)));
     }
 
     /** Returns the self-signed certificate, in DER, that distributes the root public key. */
     public byte[] createRootCertificate() {
         V3TBSCertificateGenerator generator = startCertificate(ROOT_NAME, root.getPublicKey(), 1);
         generator.setExtensions(
-                new Extensions(new Extension(Extension.basicConstraints, true, encode(new BasicConstraints(0)))));
+                new Extensions(new Extension(Extension.basicConstraints, true, encodeDer(new BasicConstraints(0)))));
         return signCertificate(generator);
     }
 
-    public Revocation revoke(ServerKey key) {
+    public Revocation revokeKey(ServerKey key) {
         return new Revocation(key, root.sign(Revocation.createMessage(key)));
     }
 
@@ -72,15 +73,15 @@ public final class CertificateAuthority {
 
     private byte[] signCertificate(V3TBSCertificateGenerator generator) {
         TBSCertificate signedPart = generator.generateTBSCertificate();
-        DERBitString signature = new DERBitString(root.sign(encode(signedPart)));
-        return encode(new DERSequence(new ASN1Encodable[] {signedPart, ED25519, signature}));
+        DERBitString signature = new DERBitString(root.sign(encodeDer(signedPart)));
+        return encodeDer(new DERSequence(new ASN1Encodable[] {signedPart, ED25519, signature}));
     }
 
     static X500Name createName(ASN1ObjectIdentifier attribute, String value) {
         return new X500Name(new RDN[] {new RDN(attribute, new DERUTF8String(value))});
     }
 
-    static byte[] encode(ASN1Encodable value) {
+    static byte[] encodeDer(ASN1Encodable value) {
         try {
             return value.toASN1Primitive().getEncoded(ASN1Encoding.DER);
         } catch (IOException e) {

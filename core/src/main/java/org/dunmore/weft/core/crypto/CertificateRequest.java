@@ -20,8 +20,8 @@ public record CertificateRequest(String name, ServerKey key) {
                 CertificateAuthority.createName(BCStyle.CN, name),
                 SubjectPublicKeyInfo.getInstance(Ed25519.encodePublicKeyInfo(signingKey.getPublicKey())),
                 new DERSet());
-        DERBitString signature = new DERBitString(signingKey.sign(CertificateAuthority.encode(info)));
-        return CertificateAuthority.encode(new CertificationRequest(info, CertificateAuthority.ED25519, signature));
+        DERBitString signature = new DERBitString(signingKey.sign(CertificateAuthority.encodeDer(info)));
+        return CertificateAuthority.encodeDer(new CertificationRequest(info, CertificateAuthority.ED25519, signature));
     }
 
     /** Throws {@link MalformedDataException} unless {@code der} is a correctly signed request for a server name. */
@@ -41,8 +41,8 @@ public record CertificateRequest(String name, ServerKey key) {
             // BouncyCastle reports an unexpected structure with several unchecked exception types.
             throw new MalformedDataException("request is not PKCS #10 DER", e);
         }
-        ServerKey key = Ed25519.decodePublicKeyInfo(CertificateAuthority.encode(info.getSubjectPublicKeyInfo()));
-        if (!Ed25519.verify(key, CertificateAuthority.encode(info), signature)) {
+        ServerKey key = Ed25519.decodePublicKeyInfo(CertificateAuthority.encodeDer(info.getSubjectPublicKeyInfo()));
+        if (!Ed25519.verifySignature(key, CertificateAuthority.encodeDer(info), signature)) {
             throw new MalformedDataException("request is not signed by its own key");
         }
         return new CertificateRequest(TrustRoot.parseServerName(subject), key);

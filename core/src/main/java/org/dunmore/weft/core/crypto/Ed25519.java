@@ -55,7 +55,7 @@ public final class Ed25519 {
     private Ed25519() {}
 
     /** Returns whether {@code signature} is {@code key}'s signature of {@code message}. Never throws for bad input. */
-    public static boolean verify(ServerKey key, byte[] message, byte[] signature) {
+    public static boolean verifySignature(ServerKey key, byte[] message, byte[] signature) {
         Optional<PublicKey> publicKey = DECODED_KEYS.get(key, Ed25519::decodePublicKey);
         if (publicKey.isEmpty() || signature.length != SIGNATURE_BYTES) {
             return false;

@@ -4,7 +4,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 
 /**
- * A certificate that the federation's root key signed. {@code TrustRoot.verify} creates instances from untrusted bytes.
+ * A certificate that the federation's root key signed. {@code TrustRoot.verifyCertificate} creates instances from untrusted bytes.
  *
  * @param encoded X.509 DER: the subject's common name is {@code name} and the serial number is {@code generation}
  */

@@ -46,7 +46,7 @@ public final class SigningKey {
     public static SigningKey fromPkcs8(byte[] pkcs8, ServerKey publicKey) {
         SigningKey key = new SigningKey(pkcs8, publicKey);
         byte[] message = "weft key pair check".getBytes(UTF_8);
-        if (!Ed25519.verify(publicKey, message, key.sign(message))) {
+        if (!Ed25519.verifySignature(publicKey, message, key.sign(message))) {
             throw new MalformedDataException("private key does not belong to public key " + publicKey);
         }
         return key;

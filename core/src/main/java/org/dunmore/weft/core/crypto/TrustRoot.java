@@ -45,13 +45,13 @@ public final class TrustRoot {
     }
 
     /** Returns the content of a server certificate. Throws {@link MalformedDataException} if it is invalid. */
-    public ServerCertificate verify(byte[] der) {
+    public ServerCertificate verifyCertificate(byte[] der) {
         byte[] encoded = der.clone();
         return verifiedCertificates.get(ByteBuffer.wrap(encoded), _ -> decodeServerCertificate(encoded));
     }
 
     public boolean isValid(Revocation revocation) {
-        return Ed25519.verify(key, Revocation.createMessage(revocation.key()), revocation.signature());
+        return Ed25519.verifySignature(key, Revocation.createMessage(revocation.key()), revocation.signature());
     }
 
     private ServerCertificate decodeServerCertificate(byte[] der) {
@@ -84,7 +84,7 @@ public final class TrustRoot {
         byte[] signedPart = Arrays.copyOfRange(der, signedStart, signedEnd);
         byte[] signature = Arrays.copyOfRange(der, signatureOffset, der.length);
         return Arrays.equals(der, encodeCertificate(signedPart, signature))
-                && Ed25519.verify(key, signedPart, signature);
+                && Ed25519.verifySignature(key, signedPart, signature);
     }
 
     private static byte[] encodeCertificate(byte[] signedPart, byte[] signature) {

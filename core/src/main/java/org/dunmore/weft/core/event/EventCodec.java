@@ -131,7 +131,8 @@ public final class EventCodec {
                 "room ID must be absent exactly in an event without parents");
         EventId lastParent = EventId.ZERO;
         for (EventId parent : parents) {
-            if (parent.word0() == lastParent.word0() || parent.word0() == previous.word0()) {
+            if (parent.getLeadingWord() == lastParent.getLeadingWord()
+                    || parent.getLeadingWord() == previous.getLeadingWord()) {
                 requireRule(
                         !parent.equals(lastParent) && !parent.equals(previous),
                         "event cites a parent twice or cites zero");

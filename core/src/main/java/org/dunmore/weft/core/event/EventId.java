@@ -66,7 +66,7 @@ public final class EventId implements Comparable<EventId> {
     }
 
     /** Returns the first eight bytes. */
-    public long word0() {
+    public long getLeadingWord() {
         return word0;
     }
 

@@ -36,7 +36,7 @@ final class IdSorter {
         System.arraycopy(EMPTY_BUCKETS, 0, offsets, 0, offsets.length);
         System.arraycopy(ids, 0, unsorted, 0, ids.length);
         for (EventId id : ids) {
-            offsets[(int) (id.word0() >>> BUCKET_SHIFT)]++;
+            offsets[(int) (id.getLeadingWord() >>> BUCKET_SHIFT)]++;
         }
         int endOffset = 0;
         for (int bucket = 0; bucket < offsets.length; bucket++) {
@@ -45,7 +45,7 @@ final class IdSorter {
         }
         for (int index = 0; index < ids.length; index++) {
             EventId id = unsorted[index];
-            ids[--offsets[(int) (id.word0() >>> BUCKET_SHIFT)]] = id;
+            ids[--offsets[(int) (id.getLeadingWord() >>> BUCKET_SHIFT)]] = id;
         }
     }
 }

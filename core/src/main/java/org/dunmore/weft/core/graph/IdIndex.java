@@ -43,7 +43,7 @@ final class IdIndex {
     }
 
     /** Adds the event at {@code position}, which must follow the last one added. */
-    void add(EventId id, int position) {
+    void addEvent(EventId id, int position) {
         int entryCount = position - generationStart + 1;
         if (entryCount * 4 > currentTable.length * 3) {
             long[] oldTable = currentTable;
@@ -74,10 +74,10 @@ final class IdIndex {
         if (generationStart == 0) {
             return -1;
         }
-        int position = scanBucket((int) (id.word0() >>> 56), id);
+        int position = scanBucket((int) (id.getLeadingWord() >>> 56), id);
         return position >= 0 || generationStart < RING_SIZE
                 ? position
-                : scanBucket(BUCKET_COUNT + (int) (id.word0() >>> 52), id);
+                : scanBucket(BUCKET_COUNT + (int) (id.getLeadingWord() >>> 52), id);
     }
 
     private int scanBucket(int bucket, EventId id) {
@@ -177,7 +177,7 @@ final class IdIndex {
     }
 
     private static long getPrefix(EventId id) {
-        return id.word0() >>> 24;
+        return id.getLeadingWord() >>> 24;
     }
 
     private static int getOffset(long entry) {

@@ -106,8 +106,7 @@ public final class PackBuilder {
                         || weight >= TARGET_WEIGHT
                         || contentBytes >= targetContentBytes
                         || skippedCount >= MAX_SKIPPED_ROWS;
-                // A merge event cites the fork tips before it, for which the receiver would otherwise charge this
-                // server.
+                // A merge event cites the fork tips before it, which the receiver would otherwise charge for.
                 if (full
                         && (endPosition == limitPosition
                                 || !room.getEvent(endPosition).isMerge())) {

@@ -47,7 +47,7 @@ final class PackCertificates {
 
     private void verifyCertificate(byte[] encoded) {
         verifiedCount++;
-        ServerCertificate certificate = trustRoot.verify(encoded);
+        ServerCertificate certificate = trustRoot.verifyCertificate(encoded);
         if (verifiedCertificates.put(certificate.key(), certificate) != null) {
             throw new MalformedDataException("pack has two certificates for origin " + certificate.key());
         }

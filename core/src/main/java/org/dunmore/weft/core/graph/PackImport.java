@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies one pack and appends its new events to a room, whole or not at all. Call {@link #resolveReferences} until it
- * is done; then, with no other append in between, {@link #verify} and {@link #commit}. These throw {@link
+ * is done; then, with no other append in between, {@link #verifyEvents} and {@link #commitEvents}. These throw {@link
  * MalformedDataException} if the pack breaks a structural rule.
  */
 public final class PackImport {
@@ -149,7 +149,7 @@ public final class PackImport {
     }
 
     /** Recomputes the remaining IDs, finds the new events, and checks their chains, senders and signatures. */
-    public void verify() {
+    public void verifyEvents() {
         hashEvents(events.length);
         findDuplicates();
         if (newCount > 0) {
@@ -191,7 +191,7 @@ public final class PackImport {
 
     /**
      * Authorizes new events until state resolution has cost {@code workBudget}, and returns whether all are done. From the
-     * first call until {@link #commit} or {@link #abort}, nothing else may be appended to the room.
+     * first call until {@link #commitEvents} or {@link #abortImport}, nothing else may be appended to the room.
      */
     public boolean authorizeEvents(long workBudget) {
         long startWorkCount = room.getWorkCount();
@@ -207,7 +207,7 @@ public final class PackImport {
                 }
             }
         } catch (MalformedDataException e) {
-            abort();
+            abortImport();
             throw e;
         } finally {
             cost += room.getWorkCount() - startWorkCount;
@@ -216,7 +216,7 @@ public final class PackImport {
     }
 
     /** Discards what {@link #authorizeEvents} has derived. The pack can then be imported only by a new instance. */
-    public void abort() {
+    public void abortImport() {
         aborted = true;
         room.getStateGraph().rollback();
         room.setPendingImport(null);
@@ -227,7 +227,7 @@ public final class PackImport {
     }
 
     /** Authorizes the remaining new events and appends them all, and returns where. */
-    public LogRange commit() {
+    public LogRange commitEvents() {
         authorizeEvents(Long.MAX_VALUE);
         room.setPendingImport(null);
         int startPosition = room.getLength();
@@ -413,7 +413,7 @@ public final class PackImport {
             Event event = events[index];
             cost += SIGNATURE_COST;
             byte[] signature = requireNonNull(pack.entries().get(index).signature());
-            if (!Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), signature)) {
+            if (!Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), signature)) {
                 throw new MalformedDataException("invalid signature on " + event.id());
             }
         }

@@ -45,7 +45,7 @@ public final class Room {
         for (int position = checkpoint; position < log.getLength(); position++) {
             StoredEvent event = log.getEvent(position);
             chains.replayRow(event, log);
-            idIndex.add(event.getId(), position);
+            idIndex.addEvent(event.getId(), position);
         }
         updateCurrentFrontier();
     }
@@ -163,7 +163,7 @@ public final class Room {
     /** Frees the room for another writer. Writers avoid this by waiting for the import, which must otherwise start over. */
     void abortPendingImport() {
         if (pendingImport != null) {
-            pendingImport.abort();
+            pendingImport.abortImport();
         }
     }
 
@@ -210,7 +210,7 @@ public final class Room {
         Branch branch = chains.assignBranch(row, position, appendedCount, log);
         log.appendRow(row, branch, cutPoint);
         chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
-        idIndex.add(event.id(), position);
+        idIndex.addEvent(event.id(), position);
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();
         }

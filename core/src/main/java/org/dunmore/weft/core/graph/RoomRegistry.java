@@ -241,7 +241,9 @@ public final class RoomRegistry {
         long now = wallClock.getAsLong();
         String stateKey = body.stateKey();
         StateEvent replaced = stateKey == null ? null : room.getCurrentState().get(body.type(), stateKey);
-        return replaced == null ? now : Math.clamp(replaced.timestamp() + 1, now, now + MAX_TIMESTAMP_ADVANCE_MILLIS);
+        return replaced == null
+                ? now
+                : Math.clamp(replaced.getTimestamp() + 1, now, now + MAX_TIMESTAMP_ADVANCE_MILLIS);
     }
 
     private StoredEvent appendOwnEvent(Room room, Event event, int[] parentPositions, int frontier) {

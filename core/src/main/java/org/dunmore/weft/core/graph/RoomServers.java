@@ -46,8 +46,8 @@ public final class RoomServers {
     public int findRemovalPosition(String serverName) {
         int[] removalPosition = {-1};
         room.getCurrentState().forEach(event -> {
-            if (event.type().equals(EventTypes.MEMBER)
-                    && Identifiers.getServerName(event.stateKey()).equals(serverName)) {
+            if (event.getType().equals(EventTypes.MEMBER)
+                    && Identifiers.getServerName(event.getStateKey()).equals(serverName)) {
                 removalPosition[0] = Math.max(removalPosition[0], findEndOfJoin(event));
             }
         });
@@ -56,22 +56,23 @@ public final class RoomServers {
 
     static boolean hasJoinedUser(RoomState state, String serverName) {
         boolean[] joined = {false};
-        state.forEach(event -> joined[0] |= event.type().equals(EventTypes.MEMBER)
-                && event.membership() == Membership.JOIN
-                && Identifiers.getServerName(event.stateKey()).equals(serverName));
+        state.forEach(event -> joined[0] |= event.getType().equals(EventTypes.MEMBER)
+                && event.getMembership() == Membership.JOIN
+                && Identifiers.getServerName(event.getStateKey()).equals(serverName));
         return joined[0];
     }
 
     private int findEndOfJoin(StateEvent memberEvent) {
         StateEvent event = memberEvent;
         while (true) {
-            StateEvent replaced = room.getState(room.getEvent(event.position()).getFrontierBefore())
-                    .get(EventTypes.MEMBER, event.stateKey());
+            StateEvent replaced = room.getState(
+                            room.getEvent(event.getPosition()).getFrontierBefore())
+                    .get(EventTypes.MEMBER, event.getStateKey());
             if (replaced == null) {
                 return -1;
             }
-            if (replaced.membership() == Membership.JOIN) {
-                return event.position();
+            if (replaced.getMembership() == Membership.JOIN) {
+                return event.getPosition();
             }
             event = replaced;
         }
@@ -91,14 +92,15 @@ public final class RoomServers {
     }
 
     private void countMember(@Nullable StateEvent event, int delta) {
-        if (event == null || !event.type().equals(EventTypes.MEMBER)) {
+        if (event == null || !event.getType().equals(EventTypes.MEMBER)) {
             return;
         }
-        if (event.membership() == Membership.JOIN) {
+        if (event.getMembership() == Membership.JOIN) {
             int serverCount = joinedCounts.size();
-            joinedCounts.merge(Identifiers.getServerName(event.stateKey()), delta, (a, b) -> a + b == 0 ? null : a + b);
+            joinedCounts.merge(
+                    Identifiers.getServerName(event.getStateKey()), delta, (a, b) -> a + b == 0 ? null : a + b);
             version += serverCount == joinedCounts.size() ? 0 : 1;
-        } else if (event.membership() == Membership.INVITE || event.membership() == Membership.BAN) {
+        } else if (event.getMembership() == Membership.INVITE || event.getMembership() == Membership.BAN) {
 
             version++;
         }

@@ -211,8 +211,8 @@ final class AuthGraph {
             for (int role = 0; role < ROLE_COUNT; role++) {
                 writer.writeVarint(getAuthIndex(event.index, role) + 1L);
             }
-            event.id().write(writer);
-            writer.writeVarint(event.position()).writeLong(event.timestamp());
+            event.getId().write(writer);
+            writer.writeVarint(event.getPosition()).writeLong(event.getTimestamp());
             int levelsIndex = getAuthIndex(event.index, POWER_LEVELS_ROLE);
             event.change.write(event.index == 0 ? PowerLevels.NONE : getPowerLevels(levelsIndex), writer);
             writer.writeVarint(event.frontierBefore).writeVarint(getIndex(event.replaced) + 1L);

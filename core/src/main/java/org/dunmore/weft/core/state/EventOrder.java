@@ -7,8 +7,8 @@ final class EventOrder {
     private EventOrder() {}
 
     static int compareTimestampAndId(StateEvent left, StateEvent right) {
-        int order = Long.compare(left.timestamp(), right.timestamp());
-        return order != 0 ? order : left.id().compareTo(right.id());
+        int order = Long.compare(left.getTimestamp(), right.getTimestamp());
+        return order != 0 ? order : left.getId().compareTo(right.getId());
     }
 
     /**
@@ -22,8 +22,8 @@ final class EventOrder {
         long maxTimestamp = 0;
         int maxDepth = 0;
         for (int i = 0; i < count; i++) {
-            minTimestamp = Math.min(minTimestamp, events[i].timestamp());
-            maxTimestamp = Math.max(maxTimestamp, events[i].timestamp());
+            minTimestamp = Math.min(minTimestamp, events[i].getTimestamp());
+            maxTimestamp = Math.max(maxTimestamp, events[i].getTimestamp());
             maxDepth = Math.max(maxDepth, depths[i]);
         }
         int indexBits = countBits(count);
@@ -31,7 +31,7 @@ final class EventOrder {
         int droppedBits = Math.max(0, countBits(maxTimestamp - minTimestamp) - timestampBits);
         long[] sortKeys = new long[count];
         for (int i = 0; i < count; i++) {
-            long coarseTimestamp = (events[i].timestamp() - minTimestamp) >>> droppedBits;
+            long coarseTimestamp = (events[i].getTimestamp() - minTimestamp) >>> droppedBits;
             sortKeys[i] = ((((long) depths[i] << timestampBits) | coarseTimestamp) << indexBits) | i;
         }
         Arrays.sort(sortKeys);

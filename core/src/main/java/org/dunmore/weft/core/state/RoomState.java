@@ -91,7 +91,7 @@ public final class RoomState {
     /** Returns the SHA-256 of the IDs of this state's events, concatenated in ascending order. */
     public byte[] computeDigest() {
         List<EventId> ids = new ArrayList<>(size);
-        forEach(event -> ids.add(event.id()));
+        forEach(event -> ids.add(event.getId()));
         Collections.sort(ids);
         ByteWriter writer = new ByteWriter(size * EventId.BYTES);
         ids.forEach(id -> id.write(writer));
@@ -104,7 +104,7 @@ public final class RoomState {
     }
 
     Membership getMembership(StateKey user) {
-        return StateEvent.getMembership(getByKeyIndex(user.index()));
+        return StateEvent.getMembershipOrNone(getByKeyIndex(user.index()));
     }
 
     /**

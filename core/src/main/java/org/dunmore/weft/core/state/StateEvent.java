@@ -43,33 +43,33 @@ public final class StateEvent {
         this.senderLevel = senderLevel;
     }
 
-    public EventId id() {
+    public EventId getId() {
         return id;
     }
 
     /** Returns the event's index in the room's log. */
-    public int position() {
+    public int getPosition() {
         return position;
     }
 
-    public String type() {
+    public String getType() {
         return change.key().type();
     }
 
-    public String stateKey() {
+    public String getStateKey() {
         return change.key().stateKey();
     }
 
-    public String sender() {
+    public String getSender() {
         return change.sender().stateKey();
     }
 
-    public long timestamp() {
+    public long getTimestamp() {
         return timestamp;
     }
 
     /** Returns NONE unless this is a member event. */
-    public Membership membership() {
+    public Membership getMembership() {
         return change.membership();
     }
 
@@ -83,8 +83,8 @@ public final class StateEvent {
         return replaced;
     }
 
-    static Membership getMembership(@Nullable StateEvent memberEvent) {
-        return memberEvent == null ? Membership.NONE : memberEvent.membership();
+    static Membership getMembershipOrNone(@Nullable StateEvent memberEvent) {
+        return memberEvent == null ? Membership.NONE : memberEvent.getMembership();
     }
 
     static JoinRule getJoinRule(@Nullable StateEvent joinRulesEvent) {
@@ -93,6 +93,6 @@ public final class StateEvent {
 
     @Override
     public String toString() {
-        return type() + "/" + stateKey() + " " + id;
+        return getType() + "/" + getStateKey() + " " + id;
     }
 }

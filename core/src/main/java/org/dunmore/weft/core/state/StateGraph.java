@@ -208,7 +208,7 @@ public final class StateGraph {
     private @Nullable String findMessageViolation(int frontier, EventBody body) {
         StateKey sender = keys.findUser(body.sender());
         StateEvent memberEvent = sender == null ? null : states.getEvent(frontier, sender.index());
-        String violation = AuthRules.findMessageViolation(body.type(), StateEvent.getMembership(memberEvent));
+        String violation = AuthRules.findMessageViolation(body.type(), StateEvent.getMembershipOrNone(memberEvent));
         if (violation != null) {
             return violation;
         }

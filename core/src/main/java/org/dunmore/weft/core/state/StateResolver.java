@@ -215,8 +215,8 @@ final class StateResolver {
                 change,
                 graph.getPowerLevels(levels),
                 StateEvent.getJoinRule(graph.findEvent(joinRules)),
-                StateEvent.getMembership(graph.findEvent(sender)),
-                StateEvent.getMembership(graph.findEvent(target)));
+                StateEvent.getMembershipOrNone(graph.findEvent(sender)),
+                StateEvent.getMembershipOrNone(graph.findEvent(target)));
         if (violation == null) {
             partialState[change.key().index()] = event.index + 1;
         }

@@ -87,7 +87,7 @@ public final class AutoSealPolicy {
     }
 
     /** Examines the events that arrived and the offers that ended since the last call. Call it about once a second. */
-    public List<Action> poll() {
+    public List<Action> pollActions() {
         List<Action> actions = new ArrayList<>();
         for (Room room : List.copyOf(roomsToCheck)) {
             Watch watch = watchesByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new Watch(room, 0));
@@ -151,7 +151,7 @@ public final class AutoSealPolicy {
                 suspicion.offerLength = room.getLength();
                 suspicion.positionsByUser.forEach((userId, position) -> {
                     StateEvent ignored = findUnsealedEvasion(room.getEvent(position));
-                    if (ignored != null && ignored.position() == key.ignoredPosition) {
+                    if (ignored != null && ignored.getPosition() == key.ignoredPosition) {
                         actions.add(new Action(room, Seals.createAutomaticSeal(userId, ignored)));
                     }
                 });
@@ -164,18 +164,19 @@ public final class AutoSealPolicy {
             for (StateEvent event = newEvent;
                     event != null && !event.equals(oldEvent);
                     event = event.getReplacedEvent()) {
-                boolean isRemoval = (event.membership() == Membership.BAN || event.membership() == Membership.LEAVE)
-                        && !isLocal(event.stateKey());
+                boolean isRemoval =
+                        (event.getMembership() == Membership.BAN || event.getMembership() == Membership.LEAVE)
+                                && !isLocal(event.getStateKey());
                 boolean isLevelChange =
-                        event.type().equals(EventTypes.POWER_LEVELS) && event.getReplacedEvent() != null;
-                hasLocalModeration |= (isRemoval || isLevelChange) && isLocal(event.sender());
+                        event.getType().equals(EventTypes.POWER_LEVELS) && event.getReplacedEvent() != null;
+                hasLocalModeration |= (isRemoval || isLevelChange) && isLocal(event.getSender());
             }
         }
 
         /** Returns the local user's change that a remote user's {@code event} ignores, unless a seal has decided that. */
         private @Nullable StateEvent findUnsealedEvasion(StoredEvent event) {
             StateEvent ignored = evasions.findIgnoredEvent(event);
-            if (ignored == null || !isLocal(ignored.sender()) || isLocal(event.getSender())) {
+            if (ignored == null || !isLocal(ignored.getSender()) || isLocal(event.getSender())) {
                 return null;
             }
             StateEvent seal =
@@ -187,7 +188,7 @@ public final class AutoSealPolicy {
         }
 
         private void recordEvasion(StoredEvent event, StateEvent ignored) {
-            SuspicionKey key = new SuspicionKey(ignored.position(), Identifiers.getServerName(event.getSender()));
+            SuspicionKey key = new SuspicionKey(ignored.getPosition(), Identifiers.getServerName(event.getSender()));
             Suspicion suspicion = suspicions.get(key);
             if (suspicion == null) {
                 suspicion = new Suspicion();

@@ -30,7 +30,7 @@ final class Evasions {
         }
         StateEvent cause = findCauseOfDenial(event.getBody());
         return cause == null
-                        || cause.position() == event.getPosition()
+                        || cause.getPosition() == event.getPosition()
                         || room.getStateGraph().includesEvent(event.getFrontierBefore(), cause)
                 ? null
                 : cause;
@@ -40,9 +40,9 @@ final class Evasions {
         RoomState state = room.getCurrentState();
         StateEvent member = state.get(EventTypes.MEMBER, body.sender());
         StateEvent removal =
-                member != null && member.membership() == Membership.BAN ? member : Memberships.findDeparture(member);
+                member != null && member.getMembership() == Membership.BAN ? member : Memberships.findDeparture(member);
         // A user cannot cancel a demotion by leaving.
-        if (removal != null && !removal.sender().equals(body.sender())) {
+        if (removal != null && !removal.getSender().equals(body.sender())) {
             return removal;
         }
         Demotions.Right right = new Demotions.SendRight(body.sender(), body.type(), body.isState());

@@ -26,7 +26,7 @@ public final class MembershipIndex {
     private final Int2ObjectMap<RoomState> indexedStates = new Int2ObjectOpenHashMap<>();
     private final Set<Room> changedRooms = new LinkedHashSet<>();
 
-    /** {@code changeListener} receives each local user whose member event {@link #update} finds changed. */
+    /** {@code changeListener} receives each local user whose member event {@link #updateIndex} finds changed. */
     public MembershipIndex(RoomRegistry rooms, Consumer<String> changeListener) {
         this.serverName = rooms.getServerName();
         this.changeListener = changeListener;
@@ -35,7 +35,7 @@ public final class MembershipIndex {
     }
 
     public List<Room> getRooms(String userId) {
-        update();
+        updateIndex();
         return List.copyOf(roomsByUser.getOrDefault(userId, Set.of()));
     }
 
@@ -45,15 +45,16 @@ public final class MembershipIndex {
                 .toList();
     }
 
-    public void update() {
+    public void updateIndex() {
         for (Room room : changedRooms) {
             RoomState state = room.getCurrentState();
             state.forEachDifference(
                     indexedStates.getOrDefault(room.getNumber(), RoomState.EMPTY), (oldEvent, newEvent) -> {
                         StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
-                        if (changed.type().equals(EventTypes.MEMBER)
-                                && Identifiers.getServerName(changed.stateKey()).equals(serverName)) {
-                            updateUser(changed.stateKey(), room, newEvent != null);
+                        if (changed.getType().equals(EventTypes.MEMBER)
+                                && Identifiers.getServerName(changed.getStateKey())
+                                        .equals(serverName)) {
+                            updateUser(changed.getStateKey(), room, newEvent != null);
                         }
                     });
             indexedStates.put(room.getNumber(), state);

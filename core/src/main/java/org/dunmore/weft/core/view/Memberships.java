@@ -12,7 +12,7 @@ public final class Memberships {
     static @Nullable StateEvent findDeparture(@Nullable StateEvent memberEvent) {
         StateEvent successor = null;
         for (StateEvent event = memberEvent; event != null; event = event.getReplacedEvent()) {
-            if (event.membership() == Membership.JOIN) {
+            if (event.getMembership() == Membership.JOIN) {
                 return successor;
             }
             successor = event;
@@ -24,7 +24,7 @@ public final class Memberships {
     public static StateEvent findFirstJoin(StateEvent joinEvent) {
         StateEvent first = joinEvent;
         for (StateEvent event = joinEvent;
-                event != null && event.membership() == Membership.JOIN;
+                event != null && event.getMembership() == Membership.JOIN;
                 event = event.getReplacedEvent()) {
             first = event;
         }

@@ -10,7 +10,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
  */
 record OrderKey(long timestamp, int idPrefix, int position) {
     static OrderKey fromEvent(StoredEvent event) {
-        return new OrderKey(event.getTimestamp(), (int) (event.getId().word0() >>> 32), event.getPosition());
+        return new OrderKey(event.getTimestamp(), (int) (event.getId().getLeadingWord() >>> 32), event.getPosition());
     }
 
     boolean isLessThan(OrderKey other, Room room) {

@@ -49,7 +49,7 @@ public final class ReadAccess {
     }
 
     public Membership getMembership() {
-        return memberEvent == null ? Membership.NONE : memberEvent.membership();
+        return memberEvent == null ? Membership.NONE : memberEvent.getMembership();
     }
 
     public boolean isJoined() {
@@ -73,12 +73,12 @@ public final class ReadAccess {
     public int getStateFrontier() {
         return departure == null
                 ? room.getCurrentFrontier()
-                : room.getEvent(departure.position()).getFrontierAfter();
+                : room.getEvent(departure.getPosition()).getFrontierAfter();
     }
 
     /** Returns the end of the part of the log that holds what the user may read as a present or former member. */
     public int getEndPosition() {
-        return departure == null ? room.getLength() : departure.position() + 1;
+        return departure == null ? room.getLength() : departure.getPosition() + 1;
     }
 
     /** Returns true only if {@link #canSee} holds for every position. */
@@ -91,7 +91,7 @@ public final class ReadAccess {
             return true;
         }
         StoredEvent event = room.getEvent(position);
-        if (memberEvent != null && memberEvent.position() == position) {
+        if (memberEvent != null && memberEvent.getPosition() == position) {
             return true;
         }
         if (isInRange(event)) {
@@ -108,8 +108,8 @@ public final class ReadAccess {
             return isJoined();
         }
         return followsLog
-                ? event.getPosition() <= departure.position()
-                : ancestry.isInPast(room, event, departure.position());
+                ? event.getPosition() <= departure.getPosition()
+                : ancestry.isInPast(room, event, departure.getPosition());
     }
 
     private boolean permitsMember(int frontier) {
@@ -126,7 +126,7 @@ public final class ReadAccess {
 
     private boolean permitsMembership(HistoryVisibility setting, int frontier) {
         StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
-        Membership membership = member == null ? Membership.NONE : member.membership();
+        Membership membership = member == null ? Membership.NONE : member.getMembership();
         return membership == Membership.JOIN
                 || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);
     }
@@ -136,10 +136,10 @@ public final class ReadAccess {
         if (setting == null) {
             return HistoryVisibility.SHARED;
         }
-        if (setting.position() != cachedSettingPosition) {
-            cachedSetting =
-                    HistoryVisibility.fromBody(room.getEvent(setting.position()).getBody());
-            cachedSettingPosition = setting.position();
+        if (setting.getPosition() != cachedSettingPosition) {
+            cachedSetting = HistoryVisibility.fromBody(
+                    room.getEvent(setting.getPosition()).getBody());
+            cachedSettingPosition = setting.getPosition();
         }
         return cachedSetting;
     }

@@ -72,7 +72,7 @@ final class Redactions {
             store.put(key, new ByteWriter().writeInt(redaction.getPosition()).toByteArray());
             // A point look-up of this marker costs less than a scan, and nearly every event lacks one.
             store.put(startKey(room, targetId).toByteArray(), new byte[0]);
-            targets.addTarget(targetId.word0());
+            targets.addTarget(targetId.getLeadingWord());
         }
     }
 
@@ -142,7 +142,7 @@ final class Redactions {
         RoomState state = room.getCurrentState();
         if (state.getMembership(sender) != Membership.JOIN) {
             StateEvent departure = Memberships.findDeparture(state.get(EventTypes.MEMBER, sender));
-            if (departure == null || !ancestry.isInPast(room, redaction, departure.position())) {
+            if (departure == null || !ancestry.isInPast(room, redaction, departure.getPosition())) {
                 return false;
             }
         }
@@ -150,7 +150,7 @@ final class Redactions {
             return true;
         }
         StateEvent demotion = demotions.findDemotion(new Demotions.RedactRight(sender));
-        return demotion != null && ancestry.isInPast(room, redaction, demotion.position());
+        return demotion != null && ancestry.isInPast(room, redaction, demotion.getPosition());
     }
 
     private static ByteWriter startKey(Room room, EventId targetId) {

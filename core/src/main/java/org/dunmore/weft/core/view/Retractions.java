@@ -123,8 +123,8 @@ public final class Retractions {
     void updateSweeps() {
         Set<Integer> lapsedPositions = new TreeSet<>(sweeps.keySet());
         for (StateEvent seal : seals.getSeals()) {
-            if (!lapsedPositions.remove(seal.position())) {
-                storeSweep(seal.position(), new Sweep(0, room.getLength()));
+            if (!lapsedPositions.remove(seal.getPosition())) {
+                storeSweep(seal.getPosition(), new Sweep(0, room.getLength()));
                 hasOpenSweeps = true;
             }
         }
@@ -142,7 +142,7 @@ public final class Retractions {
             StoredEvent event = room.getEvent(position);
             if (event.isAccepted() && !event.isMerge() && !event.isState()) {
                 EventBody body = event.getBody();
-                if (seals.isVoid(event, body.sender(), seal -> seal.position() == sealPosition)
+                if (seals.isVoid(event, body.sender(), seal -> seal.getPosition() == sealPosition)
                         && !body.type().equals(EventTypes.REDACTION)) {
                     appendRetraction(position, sealPosition);
                 }

@@ -175,14 +175,14 @@ public final class RoomView {
         state = room.getCurrentState();
         state.forEachDifference(oldState, (oldEvent, newEvent) -> {
             StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
-            if (changed.type().equals(EventTypes.SEAL)) {
-                seals.updateSeal(changed.stateKey(), newEvent);
+            if (changed.getType().equals(EventTypes.SEAL)) {
+                seals.updateSeal(changed.getStateKey(), newEvent);
                 ruleVersion++;
-            } else if (changed.type().equals(EventTypes.MEMBER)) {
-                if (newEvent != null && newEvent.membership() == Membership.BAN) {
-                    banPositionsByUser.put(changed.stateKey(), newEvent.position());
+            } else if (changed.getType().equals(EventTypes.MEMBER)) {
+                if (newEvent != null && newEvent.getMembership() == Membership.BAN) {
+                    banPositionsByUser.put(changed.getStateKey(), newEvent.getPosition());
                 } else {
-                    banPositionsByUser.remove(changed.stateKey());
+                    banPositionsByUser.remove(changed.getStateKey());
                 }
             }
         });

@@ -39,7 +39,7 @@ public final class Seals {
     }
 
     static boolean isInForce(Room room, StateEvent seal) {
-        return Contents.parseContent(room.getEvent(seal.position()).getBody())
+        return Contents.parseContent(room.getEvent(seal.getPosition()).getBody())
                 .path(SEALED)
                 .booleanValue(false);
     }
@@ -50,9 +50,9 @@ public final class Seals {
                 .createObjectNode()
                 .put(SEALED, true)
                 .put("automatic", true)
-                .put(IGNORED_EVENT, ignoredEvent.id().toString());
+                .put(IGNORED_EVENT, ignoredEvent.getId().toString());
         return new EventBody(
-                ignoredEvent.sender(),
+                ignoredEvent.getSender(),
                 EventTypes.SEAL,
                 StateChange.USER_SEAL_PREFIX + userId,
                 Json.MAPPER.writeValueAsBytes(content));
@@ -85,7 +85,7 @@ public final class Seals {
                     && sealFilter.test(seal.event)
                     && (seal.ignoredEvent == null
                             || !room.getStateGraph().includesEvent(event.getFrontierBefore(), seal.ignoredEvent))
-                    && !ancestry.isInPast(room, event, seal.event.position())) {
+                    && !ancestry.isInPast(room, event, seal.event.getPosition())) {
                 return true;
             }
         }
@@ -94,7 +94,7 @@ public final class Seals {
 
     /** Only an ancestor counts, because every server that holds the seal holds it too. */
     private @Nullable StateEvent findIgnoredEvent(StateEvent seal) {
-        EventId eventId = Contents.findEventId(room.getEvent(seal.position()).getBody(), IGNORED_EVENT);
+        EventId eventId = Contents.findEventId(room.getEvent(seal.getPosition()).getBody(), IGNORED_EVENT);
         int position = eventId == null ? -1 : room.findPosition(eventId);
         StoredEvent stored = position < 0 ? null : room.getEvent(position);
         if (stored == null || !stored.isState() || !stored.isAccepted()) {

@@ -21,7 +21,7 @@ final class TargetFilter {
 
     boolean mayContain(StoredEvent event) {
         return !prefixes.isEmpty()
-                && (isFull() || prefixes.contains((int) event.getId().word0()));
+                && (isFull() || prefixes.contains((int) event.getId().getLeadingWord()));
     }
 
     private boolean isFull() {

@@ -28,7 +28,7 @@ class Ed25519Test {
     @MethodSource("readVectors")
     void givesTheVerdictOfTheVector(String line) {
         String[] columns = line.split(" ", 5);
-        assertThat(Ed25519.verify(
+        assertThat(Ed25519.verifySignature(
                         new ServerKey(HEX.parseHex(columns[1])), HEX.parseHex(columns[2]), HEX.parseHex(columns[3])))
                 .as(columns[4])
                 .isEqualTo(columns[0].equals("valid"));
@@ -40,8 +40,8 @@ class Ed25519Test {
         assertThat(IntStream.range(0, 2000).parallel().allMatch(index -> {
                     byte[] message = Integer.toString(index).getBytes(UTF_8);
                     byte[] signature = key.sign(message);
-                    return Ed25519.verify(key.getPublicKey(), message, signature)
-                            && !Ed25519.verify(key.getPublicKey(), new byte[0], signature);
+                    return Ed25519.verifySignature(key.getPublicKey(), message, signature)
+                            && !Ed25519.verifySignature(key.getPublicKey(), new byte[0], signature);
                 }))
                 .isTrue();
     }

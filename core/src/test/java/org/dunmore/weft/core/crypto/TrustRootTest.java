@@ -21,19 +21,19 @@ class TrustRootTest {
     @Test
     void verifiesIssuedCertificatesWithAnyNameLength() {
         for (String name : List.of("a", "camp-1.example:8448", "x".repeat(Identifiers.MAX_BYTES))) {
-            ServerCertificate certificate =
-                    root.verify(authority.issue(name, key, 300).encoded());
+            ServerCertificate certificate = root.verifyCertificate(
+                    authority.issueCertificate(name, key, 300).encoded());
             assertThat(certificate.name()).isEqualTo(name);
             assertThat(certificate.key()).isEqualTo(key);
             assertThat(certificate.generation()).isEqualTo(300);
             assertThat(certificate.encoded())
-                    .isEqualTo(authority.issue(name, key, 300).encoded());
+                    .isEqualTo(authority.issueCertificate(name, key, 300).encoded());
         }
     }
 
     @Test
     void rejectsEveryChangedBitTruncationAndExtension() {
-        byte[] der = authority.issue("camp", key, 1).encoded();
+        byte[] der = authority.issueCertificate("camp", key, 1).encoded();
         for (int bitIndex = 0; bitIndex < der.length * 8; bitIndex++) {
             byte[] changed = der.clone();
             changed[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
@@ -47,30 +47,31 @@ class TrustRootTest {
 
     @Test
     void rejectsOtherFederationsAndTheRootCertificate() {
-        assertRejected(
-                new CertificateAuthority(createKey(3)).issue("camp", key, 1).encoded());
+        assertRejected(new CertificateAuthority(createKey(3))
+                .issueCertificate("camp", key, 1)
+                .encoded());
         assertRejected(authority.createRootCertificate());
     }
 
     @Test
     void refusesToIssueOutsideTheProfile() {
-        assertThatThrownBy(() -> authority.issue("Camp One", key, 1)).hasMessageContaining("server name");
-        assertThatThrownBy(() -> authority.issue("camp", key, 0)).hasMessageContaining("serial number");
-        assertThatThrownBy(() -> authority.issue("camp", new ServerKey(new byte[32]), 1))
+        assertThatThrownBy(() -> authority.issueCertificate("Camp One", key, 1)).hasMessageContaining("server name");
+        assertThatThrownBy(() -> authority.issueCertificate("camp", key, 0)).hasMessageContaining("serial number");
+        assertThatThrownBy(() -> authority.issueCertificate("camp", new ServerKey(new byte[32]), 1))
                 .hasMessageContaining("small order");
     }
 
     @Test
     void acceptsRevocationOnlyForItsKeyAndRoot() {
-        Revocation revocation = authority.revoke(key);
+        Revocation revocation = authority.revokeKey(key);
         assertThat(root.isValid(revocation)).isTrue();
         assertThat(root.isValid(new Revocation(root.getKey(), revocation.signature())))
                 .isFalse();
-        assertThat(root.isValid(new CertificateAuthority(createKey(3)).revoke(key)))
+        assertThat(root.isValid(new CertificateAuthority(createKey(3)).revokeKey(key)))
                 .isFalse();
     }
 
     private void assertRejected(byte[] der) {
-        assertThatThrownBy(() -> root.verify(der)).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> root.verifyCertificate(der)).isInstanceOf(MalformedDataException.class);
     }
 }

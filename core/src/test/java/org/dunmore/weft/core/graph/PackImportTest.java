@@ -27,7 +27,7 @@ class PackImportTest {
     @BeforeEach
     void joinRoom() {
         hostile.pullFrom(honest, roomId, 10);
-        hostile.join(roomId);
+        hostile.joinRoom(roomId);
         honest.pullFrom(hostile, roomId, 10);
         joinId = honest.getRoom(roomId).getTipIds().getFirst();
     }
@@ -163,10 +163,10 @@ class PackImportTest {
         assertRefused(hostile.craftPack(forks, forks), "fork tips");
         PackImport packImport = honest.startImport(roomId, hostile.craftPack(forks.subList(0, 5), forks));
         packImport.resolveReferences();
-        packImport.verify();
+        packImport.verifyEvents();
         assertThat(packImport.countForks(hostile.name)).isEqualTo(4);
         assertThat(packImport.countForks(honest.name)).isZero();
-        packImport.commit();
+        packImport.commitEvents();
         assertThat(packImport.getForkTipCount()).isEqualTo(4);
     }
 
@@ -196,7 +196,7 @@ class PackImportTest {
             assertThat(room.getCurrentState().getMembership("@user0:hostile.test"))
                     .isEqualTo(Membership.NONE);
         }
-        sliced.commit();
+        sliced.commitEvents();
         hostile.pullFrom(honest, roomId, 100);
         assertThat(room.getLength()).isEqualTo(length + 41);
         assertThat(room.getCurrentState().computeDigest())
@@ -206,7 +206,7 @@ class PackImportTest {
     private PackImport startAuthorizing(Pack pack) {
         PackImport packImport = honest.startImport(roomId, pack);
         packImport.resolveReferences();
-        packImport.verify();
+        packImport.verifyEvents();
         return packImport;
     }
 

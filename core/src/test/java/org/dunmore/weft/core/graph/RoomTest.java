@@ -29,7 +29,7 @@ class RoomTest {
                 ids.add(west.send(roomId, "x".repeat(ids.size() % 1000 == 0 ? 5000 : 10))
                         .getId());
             }
-            west.restart(west.store);
+            west.restartServer(west.store);
             assertThat(west.getRoom(roomId).getLength()).isEqualTo(length);
             assertThat(west.getRoom(roomId).getTipIds()).containsExactly(ids.getLast());
         }
@@ -40,7 +40,7 @@ class RoomTest {
         }
         assertThat(east.getRoom(roomId).findRecentPosition(new EventId(1, 2, 3, 4)))
                 .isEqualTo(-1);
-        east.restart(east.store);
+        east.restartServer(east.store);
         for (TestServer server : List.of(west, east)) {
             Room room = server.getRoom(roomId);
             for (int index = 0; index < ids.size(); index += 100) {
@@ -58,7 +58,7 @@ class RoomTest {
                 .mapToObj(index -> new TestServer("s" + index + ".test"))
                 .toList();
         others.forEach(other -> other.pullFrom(west, roomId, 100));
-        others.forEach(other -> other.join(roomId));
+        others.forEach(other -> other.joinRoom(roomId));
         others.forEach(other -> west.pullFrom(other, roomId, 100));
         Room room = west.getRoom(roomId);
         assertThat(room.getTipIds()).hasSize(140);
@@ -86,13 +86,14 @@ class RoomTest {
             int index = random.nextInt(step < 700 ? 4 : 3);
             int action = random.nextInt(100);
             if (action < 10) {
-                servers.get(index).join(roomId);
+                servers.get(index).joinRoom(roomId);
             } else if (action < 85) {
                 servers.get(index).send(roomId, "m" + step);
             } else if (action < 98) {
                 servers.get(index).pullFrom(servers.get(random.nextInt(4)), roomId, 1 + random.nextInt(200));
             } else {
-                servers.get(index).restart(action == 98 ? snapshots.get(index).copy() : servers.get(index).store);
+                servers.get(index)
+                        .restartServer(action == 98 ? snapshots.get(index).copy() : servers.get(index).store);
             }
         }
         servers.forEach(server -> west.pullFrom(server, roomId, 50));
@@ -124,7 +125,7 @@ class RoomTest {
     private TestServer joinServer(String name) {
         TestServer server = new TestServer(name);
         server.pullFrom(west, roomId, 100);
-        server.join(roomId);
+        server.joinRoom(roomId);
         west.pullFrom(server, roomId, 100);
         return server;
     }

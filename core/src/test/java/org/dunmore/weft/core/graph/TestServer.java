@@ -31,15 +31,15 @@ final class TestServer {
     TestServer(String name) {
         this.name = name;
         SigningKey key = createKey(name);
-        identity = new ServerIdentity(AUTHORITY.issue(name, key.getPublicKey(), 1), key);
-        restart(store);
+        identity = new ServerIdentity(AUTHORITY.issueCertificate(name, key.getPublicKey(), 1), key);
+        restartServer(store);
     }
 
     static SigningKey createKey(String seed) {
         return SigningKey.fromSeed(Sha256.hash(seed.getBytes(UTF_8)));
     }
 
-    void restart(MemoryStore disk) {
+    void restartServer(MemoryStore disk) {
         store = disk;
         rooms = new RoomRegistry(store, identity, () -> nowMillis++);
     }
@@ -54,12 +54,12 @@ final class TestServer {
 
     RoomId createPublicRoom() {
         RoomId roomId = rooms.createRoom(getUserId(), "{}".getBytes(UTF_8)).getId();
-        join(roomId);
+        joinRoom(roomId);
         setState(roomId, EventTypes.JOIN_RULES, "", "{\"join_rule\":\"public\"}");
         return roomId;
     }
 
-    void join(RoomId roomId) {
+    void joinRoom(RoomId roomId) {
         setState(roomId, EventTypes.MEMBER, getUserId(), "{\"membership\":\"join\"}");
     }
 
@@ -92,8 +92,8 @@ final class TestServer {
             resolution = packImport.resolveReferences();
         } while (resolution == PackImport.Resolution.INCOMPLETE);
         assertThat(resolution).isEqualTo(PackImport.Resolution.COMPLETE);
-        packImport.verify();
-        packImport.commit();
+        packImport.verifyEvents();
+        packImport.commitEvents();
         return packImport;
     }
 

@@ -47,7 +47,7 @@ final class ReferenceEvent {
         frontier = accepted.stream()
                 .filter(candidate -> accepted.stream().noneMatch(other -> other.ancestors.contains(candidate)))
                 .toList();
-        stateBefore = ReferenceResolver.resolve(
+        stateBefore = ReferenceResolver.resolveStates(
                 frontier.stream().map(element -> element.stateAfter).toList());
         followsCreate = stateBefore.keySet().equals(Set.of(ReferenceRules.CREATE));
         for (String authKey : selectAuthKeys()) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class ReferenceResolver {
     private ReferenceResolver() {}
 
-    static Map<String, ReferenceEvent> resolve(List<Map<String, ReferenceEvent>> states) {
+    static Map<String, ReferenceEvent> resolveStates(List<Map<String, ReferenceEvent>> states) {
         Map<String, ReferenceEvent> unconflicted = new TreeMap<>();
         Set<ReferenceEvent> conflicted = new LinkedHashSet<>();
         for (Map<String, ReferenceEvent> state : states) {

@@ -180,7 +180,7 @@ class StateGraphPropertyTest {
         }
         graph.getState(frontiersAfter.getOrDefault(chooseElement(history), StateGraph.EMPTY_FRONTIER))
                 .forEach(event -> assertThat(graph.includesEvent(frontier, event))
-                        .isEqualTo(expected.ancestors.contains(history.get(event.position()))));
+                        .isEqualTo(expected.ancestors.contains(history.get(event.getPosition()))));
         frontiersAfter.put(
                 expected,
                 expected.isAcceptedState()
@@ -190,7 +190,7 @@ class StateGraphPropertyTest {
 
     private static void assertState(RoomState state, Map<String, ReferenceEvent> expected) {
         Map<String, EventId> actualIds = new TreeMap<>();
-        state.forEach(event -> actualIds.put(event.type() + "|" + event.stateKey(), event.id()));
+        state.forEach(event -> actualIds.put(event.getType() + "|" + event.getStateKey(), event.getId()));
         Map<String, EventId> expectedIds = new TreeMap<>();
         expected.forEach((key, event) -> expectedIds.put(key, event.event.id()));
         assertThat(actualIds).isEqualTo(expectedIds);

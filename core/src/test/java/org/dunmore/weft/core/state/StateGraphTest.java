@@ -33,7 +33,7 @@ class StateGraphTest {
                 .forEachDifference(
                         before,
                         (oldEvent, newEvent) ->
-                                differences.add(StateEvent.getMembership(oldEvent) + " " + newEvent.type()));
+                                differences.add(StateEvent.getMembershipOrNone(oldEvent) + " " + newEvent.getType()));
 
         assertThat(differences).containsExactlyInAnyOrder("JOIN m.room.member", "NONE m.room.power_levels");
         assertThat(before.getMembership(ATTACKER)).isEqualTo(Membership.JOIN);
@@ -70,7 +70,7 @@ class StateGraphTest {
         room.mergeBranches(replaced, room.setJoinRule("invite"));
         assertThat(room.graph
                         .getStateEvent(room.frontier, EventTypes.SEAL, "server:east")
-                        .sender())
+                        .getSender())
                 .isEqualTo(CREATOR);
     }
 
@@ -98,7 +98,8 @@ class StateGraphTest {
             room.mergeBranches(inputs);
         }
         int wide = room.frontier;
-        assertThat(room.getState().get(EventTypes.MEMBER, ATTACKER).timestamp()).isGreaterThan(FORK_COUNT);
+        assertThat(room.getState().get(EventTypes.MEMBER, ATTACKER).getTimestamp())
+                .isGreaterThan(FORK_COUNT);
         assertWorkAndSpacePerEvent(FORK_COUNT);
 
         room.commitAndReload();

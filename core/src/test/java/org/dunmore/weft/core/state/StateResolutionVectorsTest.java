@@ -57,7 +57,7 @@ class StateResolutionVectorsTest {
         RoomState resolved = testCase.has("state_sets") ? resolveStateSets(testCase.get("state_sets")) : resolveGraph();
 
         List<String> actual = new ArrayList<>();
-        resolved.forEach(event -> actual.add(labels.get(event.position())));
+        resolved.forEach(event -> actual.add(labels.get(event.getPosition())));
         assertThat(actual)
                 .containsExactlyInAnyOrderElementsOf(
                         readFile(testCase.get("expected").asString())

@@ -28,7 +28,7 @@ public final class FairQueue {
     private long entryCount;
 
     /** Queues {@code account} unless it is queued. An idle account banks no credit. */
-    public void activate(Account account, Supplier<@Nullable Worker> workerSupplier) {
+    public void activateAccount(Account account, Supplier<@Nullable Worker> workerSupplier) {
         if (!account.queued) {
             account.queued = true;
             account.usedCost = Math.max(account.usedCost, virtualTime);
@@ -36,7 +36,7 @@ public final class FairQueue {
         }
     }
 
-    public static void charge(Account account, long cost) {
+    public static void chargeAccount(Account account, long cost) {
         account.usedCost += cost;
     }
 
@@ -53,12 +53,12 @@ public final class FairQueue {
             if (worker != null && worker.hasWork()) {
                 long cost = Math.max(1, worker.runSlice());
                 spent += cost;
-                charge(entry.account, cost);
+                chargeAccount(entry.account, cost);
             }
             entry.account.queued = false;
             worker = entry.workerSupplier.get();
             if (worker != null && worker.hasWork()) {
-                activate(entry.account, entry.workerSupplier);
+                activateAccount(entry.account, entry.workerSupplier);
             }
         }
     }

@@ -21,7 +21,7 @@ public final class TokenBucket {
         return available;
     }
 
-    public void spend(long now, double count) {
+    public void spendTokens(long now, double count) {
         refillTokens(now);
         tokens -= count;
     }

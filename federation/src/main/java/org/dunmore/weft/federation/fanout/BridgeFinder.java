@@ -46,7 +46,7 @@ final class BridgeFinder {
     }
 
     /** Probes absent members and chooses the bridge. Returns when to call again. */
-    long update(long now) {
+    long updateBridge(long now) {
         List<Peer> reachable = new ArrayList<>();
         presence.getAbsences().forEach((member, absence) -> {
             if (now - absence.sinceMillis() < PROBE_DELAY_MILLIS || replica.isSuspended(member)) {
@@ -54,7 +54,7 @@ final class BridgeFinder {
             }
             if (!member.isConnected()
                     && (member.isUnreachable() || member.getLastReachedMillis() < absence.sinceMillis())) {
-                dialer.demand(member, Dialer.Demand.PROBE);
+                dialer.renewDemand(member, Dialer.Demand.PROBE);
             } else if (now - Math.max(absence.sinceMillis(), member.getReachableSinceMillis())
                     >= getHoldOffMillis(member)) {
                 reachable.add(member);
@@ -67,7 +67,7 @@ final class BridgeFinder {
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isFar() ? 4 : 1);
         }
         if (bridge != null && (bridge.isConnected() || !isGapArriving(now))) {
-            dialer.demand(bridge, Dialer.Demand.CONNECT);
+            dialer.renewDemand(bridge, Dialer.Demand.CONNECT);
         }
         return presence.getAbsences().isEmpty() ? probeStaleFailures(now) : now + POLL_MILLIS;
     }
@@ -89,7 +89,7 @@ final class BridgeFinder {
                 .toList();
         // All servers of a side probe all of the other side, which must not compete with a gap for the healed link.
         if (!failed.isEmpty() && now - replica.getLastBulkMillisOfAnyRoom() >= STALE_FAILURE_MILLIS) {
-            failed.forEach(member -> dialer.demand(member, Dialer.Demand.RECHECK));
+            failed.forEach(member -> dialer.renewDemand(member, Dialer.Demand.RECHECK));
         }
         return failed.isEmpty() ? Scheduler.NEVER : now + Dialer.LEASE_MILLIS;
     }

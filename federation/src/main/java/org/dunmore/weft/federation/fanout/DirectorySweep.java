@@ -41,17 +41,17 @@ public final class DirectorySweep {
                 .toList();
         remaining.stream()
                 .filter(dialedPeers::contains)
-                .forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.LAZY_CONNECT));
+                .forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.LAZY_CONNECT));
         remaining.stream()
                 .filter(peer -> !dialedPeers.contains(peer))
                 .findFirst()
                 .ifPresent(peer -> {
                     dialedPeers.add(peer);
-                    peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
+                    peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT);
                 });
         if (!remaining.isEmpty()
                 || reachedPeers.size() <= context.settings().seeds().size()) {
-            context.scheduler().schedule(context.scheduler().getNow() + INTERVAL_MILLIS, this::dialNextPeer);
+            context.scheduler().scheduleAction(context.scheduler().getNow() + INTERVAL_MILLIS, this::dialNextPeer);
         }
     }
 }

@@ -48,7 +48,7 @@ public final class MemberAudit {
 
     public void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
-        scheduler.schedule(
+        scheduler.scheduleAction(
                 scheduler.getNow() + ACTIVE_INTERVAL_MILLIS / 2 + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
                 () -> {
                     auditNextPeer(scheduler.getNow());
@@ -82,7 +82,7 @@ public final class MemberAudit {
             // No room probes a server that is not its member, and that server cannot dial this one.
             peers.getDirectory().getPeers().stream()
                     .filter(peer -> peer.isUnreachable() && !peer.getAddresses().isEmpty())
-                    .forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.PROBE));
+                    .forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.PROBE));
         }
         members.stream()
                 .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && (!peer.isMetered() || smallRoomsOnly))
@@ -91,7 +91,7 @@ public final class MemberAudit {
                 .min(Comparator.comparingLong(peer -> auditedMillis.getOrDefault(peer, Scheduler.DISTANT_PAST)))
                 .ifPresent(peer -> {
                     auditedMillis.put(peer, now);
-                    peers.getDialer().demand(peer, Dialer.Demand.LAZY_CONNECT);
+                    peers.getDialer().renewDemand(peer, Dialer.Demand.LAZY_CONNECT);
                 });
     }
 }

@@ -24,7 +24,7 @@ final class MemberRanking {
     static List<Peer> getParentCandidates(RoomId roomId, Peer self, List<Peer> members) {
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
                 .thenComparingLong(peer -> HashCommon.murmurHash3(
-                        peer.getNameHash() ^ roomId.createEventId().word0()))
+                        peer.getNameHash() ^ roomId.createEventId().getLeadingWord()))
                 .thenComparing(Peer::getName);
         List<Peer> superiors = members.stream()
                 .filter(member -> order.compare(member, self) < 0)

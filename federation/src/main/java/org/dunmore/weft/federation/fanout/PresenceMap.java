@@ -53,7 +53,7 @@ final class PresenceMap {
     }
 
     /** Passes on changed reports, and returns when to call again. */
-    long update(long now) {
+    long updateReports(long now) {
         Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>();
         for (RoomLink link : replica.getLinks()) {
             if (link.isEager() && replica.isMember(link.getPeer().getName())) {

@@ -77,7 +77,7 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
-    public long update(long now) {
+    public long updateLinks(long now) {
         if (!replica.isJoined()) {
             parent = null;
             replica.getLinks().forEach(link -> link.setOwnMode(LinkMode.NONE));
@@ -91,9 +91,9 @@ public final class TreeDissemination implements Dissemination {
         timing.countMembers();
         List<Peer> neighbors = selectNeighbors(now);
         updateParent(neighbors, now);
-        long nextMillis = bridgeFinder.update(now);
+        long nextMillis = bridgeFinder.updateBridge(now);
         setLinkModes(neighbors, now);
-        nextMillis = Math.min(nextMillis, presence.update(now));
+        nextMillis = Math.min(nextMillis, presence.updateReports(now));
         if (!presence.getAbsences().isEmpty()) {
             nextMillis = Math.min(nextMillis, now + 2 * SEARCH_POLL_MILLIS);
         }
@@ -140,7 +140,7 @@ public final class TreeDissemination implements Dissemination {
             if (candidate.isUnreachable()) {
                 failed.add(candidate);
             } else if (candidate.getDistanceClass() < 0) {
-                dialer.demand(candidate, Dialer.Demand.PROBE);
+                dialer.renewDemand(candidate, Dialer.Demand.PROBE);
                 probeCount++;
             } else if (!replica.isSuspended(candidate)) {
                 usable.add(candidate);
@@ -153,7 +153,7 @@ public final class TreeDissemination implements Dissemination {
             for (Peer candidate : failed) {
                 boolean fast = rankedMembers.size() >= LARGE_ROOM_SIZE
                         || (directory.getPeers().size() <= LARGE_ROOM_SIZE && !candidate.hasLongRoundTrip());
-                dialer.demand(candidate, fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE);
+                dialer.renewDemand(candidate, fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE);
             }
         } else if (nearCount < NEIGHBOR_COUNT) {
             // The top server of a site must find a near candidate before a gap starts to cross from a far one.
@@ -161,7 +161,7 @@ public final class TreeDissemination implements Dissemination {
                 boolean urgent = nearCount == 0
                         && candidate.getDistanceClass() == 0
                         && !context.settings().metered();
-                dialer.demand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.RECHECK);
+                dialer.renewDemand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.RECHECK);
             }
         }
         // After a heal, working links are not exchanged for new ones across the link until its gaps have crossed.
@@ -214,7 +214,7 @@ public final class TreeDissemination implements Dissemination {
                 overdue = false;
             }
         }
-        connecting.forEach(peer -> dialer.demand(peer, Dialer.Demand.CONNECT));
+        connecting.forEach(peer -> dialer.renewDemand(peer, Dialer.Demand.CONNECT));
     }
 
     private void setParent(Peer peer, long now) {
@@ -228,11 +228,11 @@ public final class TreeDissemination implements Dissemination {
         for (Peer neighbor : neighbors) {
             if (parent != null && mayConnectLazily(neighbor, now)) {
                 // The budget for far handshakes would leave most rooms without a check of their far parent for minutes.
-                boolean unrationed = neighbor.isFar()
+                boolean bypassesBudget = neighbor.isFar()
                         && neighbor.hasShortRoundTrip()
                         && !neighbor.isMetered()
                         && !context.settings().metered();
-                dialer.demand(neighbor, unrationed ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+                dialer.renewDemand(neighbor, bypassesBudget ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
             }
         }
         for (RoomLink link : replica.getLinks()) {

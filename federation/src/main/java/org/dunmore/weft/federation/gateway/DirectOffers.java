@@ -75,14 +75,14 @@ public final class DirectOffers {
     public void answerOffer(Connection connection, Offer offer) {
         Room room = context.rooms().findRoom(offer.roomId());
         if (room == null || room.findPosition(offer.eventId()) < 0) {
-            connection.send(new Receipt(offer.roomId(), offer.eventId(), false, List.of()));
+            connection.sendMessage(new Receipt(offer.roomId(), offer.eventId(), false, List.of()));
             return;
         }
         List<EventId> tips = room.getTipIds();
         boolean listsTips = tips.size() <= Announce.MAX_TIPS
                 && room.getServers().isJoined(connection.getPeer().getName());
         Receipt receipt = new Receipt(offer.roomId(), offer.eventId(), true, listsTips ? tips : List.of());
-        context.scheduler().runAfterSync(() -> connection.send(receipt));
+        context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
     }
 
     public void handleReceipt(Connection connection, Receipt receipt) {
@@ -110,7 +110,7 @@ public final class DirectOffers {
             task.future.complete(true);
             return;
         }
-        peers.getDialer().demand(task.peer, Dialer.Demand.LAZY_CONNECT);
+        peers.getDialer().renewDemand(task.peer, Dialer.Demand.LAZY_CONNECT);
         Connection connection = task.peer.getConnection();
         if (connection == null) {
             return;
@@ -127,7 +127,7 @@ public final class DirectOffers {
             task.future.complete(false);
         } else if (now >= task.nextOfferMillis) {
             task.nextOfferMillis = now + OFFER_INTERVAL_MILLIS;
-            connection.send(task.offer);
+            connection.sendMessage(task.offer);
         }
     }
 }

@@ -161,11 +161,11 @@ public final class HandOvers {
             members.stream()
                     .filter(member -> !member.isConnected() && !member.isUnreachable())
                     .findFirst()
-                    .ifPresent(member -> peers.getDialer().demand(member, Dialer.Demand.CONNECT));
+                    .ifPresent(member -> peers.getDialer().renewDemand(member, Dialer.Demand.CONNECT));
             Dialer.Demand probe = task.holders.isEmpty() ? Dialer.Demand.PARENT_PROBE : Dialer.Demand.PROBE;
             members.stream()
                     .filter(Peer::isUnreachable)
-                    .forEach(member -> peers.getDialer().demand(member, probe));
+                    .forEach(member -> peers.getDialer().renewDemand(member, probe));
         }
     }
 
@@ -173,8 +173,8 @@ public final class HandOvers {
         task.exchanges.forEach((connection, exchange) -> {
             if (now >= exchange.backoff.getEndMillis()) {
                 exchange.backoff.recordFailure(now);
-                exchange.unconfirmedIds.forEach(
-                        id -> connection.send(new Offer(task.replica.getRoom().getId(), id)));
+                exchange.unconfirmedIds.forEach(id ->
+                        connection.sendMessage(new Offer(task.replica.getRoom().getId(), id)));
             }
         });
     }

@@ -57,7 +57,7 @@ public final class HolderCounter {
         boolean permitted =
                 replica != null && replica.isMember(connection.getPeer().getName());
         var _ = findHolders(permitted ? replica : null, query.eventId(), query.timeoutMillis(), connection.getPeer())
-                .thenAccept(hashes -> connection.send(new Response(
+                .thenAccept(hashes -> connection.sendMessage(new Response(
                         query.requestId(),
                         new ByteWriter()
                                 .writeList(hashes, (hash, out) -> out.writeLong(hash))

@@ -113,7 +113,7 @@ public final class InviteInbox {
             listeners.forEach(listener -> listener.accept(userId));
         }
         Receipt receipt = new Receipt(invite.roomId(), invite.eventId(), settled, List.of());
-        context.scheduler().runAfterSync(() -> connection.send(receipt));
+        context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
     }
 
     private boolean removeStoredInvite(String userId, RoomId roomId) {

@@ -99,7 +99,7 @@ public final class JoinFetcher {
         joins.add(join);
         waitingCount++;
         if (joins.size() == 1) {
-            join.start();
+            join.startJoin();
         }
         return join.future;
     }
@@ -147,19 +147,19 @@ public final class JoinFetcher {
             progressMillis = requestMillis;
         }
 
-        void start() {
+        void startJoin() {
             long now = context.scheduler().getNow();
             boolean known = candidateServers.stream()
                     .map(peers.getDirectory()::findPeer)
                     .allMatch(Objects::nonNull);
             if (isJoined(roomId)) {
-                finish(null);
+                finishJoin(null);
             } else if (!known
                     && now - requestMillis
                             < (peers.getConnections().isEmpty()
                                     ? SLOW_SOURCE_TIMEOUT_MILLIS
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
-                context.scheduler().schedule(now + POLL_MILLIS, this::start);
+                context.scheduler().scheduleAction(now + POLL_MILLIS, this::startJoin);
             } else {
                 collectCandidates();
                 tryNextCandidate();
@@ -188,9 +188,9 @@ public final class JoinFetcher {
                 progressMillis = context.scheduler().getNow();
             }
             if (isJoined(roomId)) {
-                finish(null);
+                finishJoin(null);
             } else if (getRoomLength() > maxEventCount) {
-                finish(new RemoteFailureException(
+                finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, roomId + " has over " + maxEventCount + " events"));
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
@@ -198,19 +198,19 @@ public final class JoinFetcher {
                 refusingPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (mayRetry()) {
-                unreachedPeers.forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.CONNECT));
+                unreachedPeers.forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT));
                 unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
-                context.scheduler().schedule(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
+                context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
             } else if (anyForbidden) {
-                finish(new RemoteFailureException(
+                finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
             } else if (isEmptyLocalRoom()) {
-                finish(null);
+                finishJoin(null);
             } else if (anyUnreachable) {
-                finish(new RemoteFailureException(
+                finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.UNREACHABLE, "no server of room " + roomId + " is reachable"));
             } else {
-                finish(new RemoteFailureException(
+                finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.NOT_FOUND, "no server knows room " + roomId));
             }
         }
@@ -267,8 +267,8 @@ public final class JoinFetcher {
                 recordUnreached(peer);
                 handleStatus(null);
             } else {
-                peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
-                context.scheduler().schedule(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
+                peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT);
+                context.scheduler().scheduleAction(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
             }
         }
 
@@ -283,13 +283,13 @@ public final class JoinFetcher {
             } else {
                 replicator.openReplica(roomId);
                 long checkMillis = maxEventCount == Integer.MAX_VALUE ? deadline : now + POLL_MILLIS;
-                context.scheduler().schedule(checkMillis, () -> watchProgress(link, watchedAttempt, startMillis));
+                context.scheduler().scheduleAction(checkMillis, () -> watchProgress(link, watchedAttempt, startMillis));
             }
         }
 
         private void watchEvents(RoomLink link, int watchedAttempt, long idleMillis) {
             int length = getRoomLength();
-            context.scheduler().schedule(context.scheduler().getNow() + INITIAL_EVENT_TIMEOUT_MILLIS, () -> {
+            context.scheduler().scheduleAction(context.scheduler().getNow() + INITIAL_EVENT_TIMEOUT_MILLIS, () -> {
                 if (attemptNumber != watchedAttempt) {
                     return;
                 }
@@ -321,7 +321,7 @@ public final class JoinFetcher {
          * Returns false if there is none.
          */
         private boolean preferNamedCandidate() {
-            unreachedPeers.forEach(peer -> peers.getDialer().demand(peer, Dialer.Demand.CONNECT));
+            unreachedPeers.forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT));
             Optional<Peer> named = listNamedPeers()
                     .filter(peer -> !triedPeers.contains(peer) || (unreachedPeers.contains(peer) && peer.isConnected()))
                     .findFirst();
@@ -353,10 +353,10 @@ public final class JoinFetcher {
             anyForbidden |= status == Status.FORBIDDEN;
             // Continues from a timer, because the callers of the future append events.
             boolean fetched = status == Status.CAUGHT_UP && context.rooms().findRoom(roomId) != null;
-            context.scheduler().schedule(0, fetched ? () -> finish(null) : this::tryNextCandidate);
+            context.scheduler().scheduleAction(0, fetched ? () -> finishJoin(null) : this::tryNextCandidate);
         }
 
-        private void finish(@Nullable RemoteFailureException failure) {
+        private void finishJoin(@Nullable RemoteFailureException failure) {
             if (failure == null) {
                 future.complete(null);
             } else {
@@ -369,7 +369,7 @@ public final class JoinFetcher {
                 joinsByRoom.remove(roomId);
             } else {
                 joins.element().progressMillis = Math.max(joins.element().progressMillis, progressMillis);
-                context.scheduler().schedule(0, joins.element()::start);
+                context.scheduler().scheduleAction(0, joins.element()::startJoin);
             }
         }
     }

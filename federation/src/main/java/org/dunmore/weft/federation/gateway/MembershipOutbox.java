@@ -169,11 +169,11 @@ public final class MembershipOutbox {
                 continue;
             }
             Peer peer = peers.getDirectory().getPeer(entry.getServerName());
-            peers.getDialer().demand(peer, entry.invite ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+            peers.getDialer().renewDemand(peer, entry.invite ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
             Connection connection = peer.getConnection();
             if (connection != null && now >= entry.backoff.getEndMillis()) {
                 entry.backoff.recordFailure(now);
-                connection.send(message);
+                connection.sendMessage(message);
                 if (entry.invite && !entry.sent) {
                     entry.sent = true;
                     context.store().put(entry.getKey(), SENT_VALUE);
@@ -184,13 +184,14 @@ public final class MembershipOutbox {
     }
 
     private @Nullable Message selectInviteMessage(Entry entry, @Nullable StateEvent current) {
-        if (current != null && current.position() == entry.position) {
+        if (current != null && current.getPosition() == entry.position) {
             boolean needed = !entry.delivered && !entry.room.getServers().isJoined(entry.getServerName());
             return needed ? new Invite(entry.room.getId(), entry.eventId, buildStrippedState(entry)) : null;
         }
-        boolean withdrawn =
-                current == null || current.membership() == Membership.LEAVE || current.membership() == Membership.BAN;
-        if (entry.sent && current != null && current.membership() == Membership.INVITE) {
+        boolean withdrawn = current == null
+                || current.getMembership() == Membership.LEAVE
+                || current.getMembership() == Membership.BAN;
+        if (entry.sent && current != null && current.getMembership() == Membership.INVITE) {
             // The later invite may never be delivered, and the user's server takes a withdrawal only from this one.
             return null;
         }
@@ -221,7 +222,7 @@ public final class MembershipOutbox {
                         STRIPPED_TYPES.stream().map(type -> state.get(type, "")),
                         Stream.ofNullable(state.get(EventTypes.MEMBER, invite.sender())))
                 .filter(Objects::nonNull)
-                .map(event -> Contents.redactIfTargeted(context.store(), entry.room, event.position()))
+                .map(event -> Contents.redactIfTargeted(context.store(), entry.room, event.getPosition()))
                 .filter(body -> body.content().length <= Invite.MAX_CONTENT_BYTES)
                 .collect(Collectors.toCollection(ArrayList::new));
         stripped.add(

@@ -93,13 +93,13 @@ public final class RemovalSearch {
                 search.askedPeers.add(peer);
                 // The room's links announce late, and only to members, although the writer may have joined later.
                 Room room = replica.getRoom();
-                connection.send(new Announce(
+                connection.sendMessage(new Announce(
                         room.getId(),
                         room.getTipIds().stream().limit(Announce.MAX_TIPS).toList()));
             } else if (peer.isUnreachable()) {
-                peers.getDialer().demand(peer, Dialer.Demand.PROBE);
+                peers.getDialer().renewDemand(peer, Dialer.Demand.PROBE);
             } else if (dialCount++ < MAX_PARALLEL_DIALS) {
-                peers.getDialer().demand(peer, Dialer.Demand.CONNECT);
+                peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT);
             }
         }
     }

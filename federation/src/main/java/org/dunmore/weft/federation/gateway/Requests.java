@@ -52,7 +52,8 @@ public final class Requests {
 
     public long handleQuery(Connection connection, Query query) {
         byte[] payload = queryHandler.apply(connection.getPeer().getName(), query.payload());
-        connection.send(new Response(query.requestId(), payload.length <= Response.MAX_BYTES ? payload : new byte[0]));
+        connection.sendMessage(
+                new Response(query.requestId(), payload.length <= Response.MAX_BYTES ? payload : new byte[0]));
         return 500L + payload.length / 10;
     }
 
@@ -74,7 +75,7 @@ public final class Requests {
         int requestId = lastRequestId;
         Pending pending = new Pending(peer, new CompletableFuture<>());
         pendingById.put(requestId, pending);
-        scheduler.schedule(scheduler.getNow() + timeoutMillis, () -> {
+        scheduler.scheduleAction(scheduler.getNow() + timeoutMillis, () -> {
             if (pendingById.remove(requestId) != null) {
                 pending.future.completeExceptionally(new RemoteFailureException(
                         RemoteFailureException.Reason.UNREACHABLE,
@@ -88,10 +89,11 @@ public final class Requests {
     private void sendWhenConnected(Pending pending, Message message) {
         Connection connection = pending.peer.getConnection();
         if (connection != null) {
-            connection.send(message);
+            connection.sendMessage(message);
         } else if (!pending.future.isDone()) {
-            peers.getDialer().demand(pending.peer, Dialer.Demand.CONNECT);
-            scheduler.schedule(scheduler.getNow() + CONNECT_POLL_MILLIS, () -> sendWhenConnected(pending, message));
+            peers.getDialer().renewDemand(pending.peer, Dialer.Demand.CONNECT);
+            scheduler.scheduleAction(
+                    scheduler.getNow() + CONNECT_POLL_MILLIS, () -> sendWhenConnected(pending, message));
         }
     }
 }

@@ -44,7 +44,7 @@ public final class Connection {
     private static final long MAX_RESPONSE_MILLIS = 40_000;
 
     /** A queue of work for one room in one direction. Rooms on a connection take turns, a slice each. */
-    public interface Lane extends FairQueue.Worker {}
+    public interface StreamWorker extends FairQueue.Worker {}
 
     private record QueuedMessage(Message message, int bytes) {}
 
@@ -65,9 +65,9 @@ public final class Connection {
     private final Alarm livenessAlarm;
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
-    private final LinkedHashSet<Lane> inboundLanes = new LinkedHashSet<>();
-    private final LinkedHashSet<Lane> outboundLanes = new LinkedHashSet<>();
-    private @Nullable Lane chunkingLane;
+    private final LinkedHashSet<StreamWorker> inboundStreams = new LinkedHashSet<>();
+    private final LinkedHashSet<StreamWorker> outboundStreams = new LinkedHashSet<>();
+    private @Nullable StreamWorker chunkingStream;
     private boolean open = true;
     private boolean reading = true;
     private int queuedBytes;
@@ -131,7 +131,7 @@ public final class Connection {
         lastUsedMillis = scheduler.getNow();
     }
 
-    public void send(Message message) {
+    public void sendMessage(Message message) {
         if (!open) {
             return;
         }
@@ -141,7 +141,7 @@ public final class Connection {
             recordWritten(now, 0);
         }
         unsentBytes += frame.length;
-        scheduler.emit(new Effect.Send(id, frame));
+        scheduler.emitEffect(new Effect.Send(id, frame));
         acknowledgeDeadline = Scheduler.NEVER;
         if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
             requestMillis = now;
@@ -157,7 +157,7 @@ public final class Connection {
     public void checkAlive(long silenceMillis) {
         if (responseDeadline == Scheduler.NEVER
                 && scheduler.getNow() - lastHeardMillis >= silenceMillis + getCongestionMillis()) {
-            send(new Ping());
+            sendMessage(new Ping());
         }
     }
 
@@ -171,30 +171,30 @@ public final class Connection {
         return Math.clamp(getWriteWindowBytes() / 2, PackChunk.MIN_BYTES, PackChunk.MAX_BYTES);
     }
 
-    public void scheduleInbound(Lane lane) {
-        inboundLanes.add(lane);
+    public void scheduleInbound(StreamWorker stream) {
+        inboundStreams.add(stream);
         manager.activateInbound(this);
     }
 
-    public void scheduleOutbound(Lane lane) {
-        outboundLanes.add(lane);
+    public void scheduleOutbound(StreamWorker stream) {
+        outboundStreams.add(stream);
         manager.activateOutbound(this);
     }
 
     /** Claims the right to send a pack of several chunks, which bounds the receiver's reassembly to one pack. */
-    public boolean tryStartChunking(Lane lane) {
-        if (chunkingLane == null) {
-            chunkingLane = lane;
+    public boolean tryStartChunking(StreamWorker stream) {
+        if (chunkingStream == null) {
+            chunkingStream = stream;
         }
-        return lane.equals(chunkingLane);
+        return stream.equals(chunkingStream);
     }
 
-    public void finishChunking(Lane lane) {
-        if (lane.equals(chunkingLane)) {
-            chunkingLane = null;
-            // The lane goes last, so that a room with a small gap sends its pack before the next of a large gap.
-            if (outboundLanes.remove(lane)) {
-                outboundLanes.add(lane);
+    public void finishChunking(StreamWorker stream) {
+        if (stream.equals(chunkingStream)) {
+            chunkingStream = null;
+            // The stream goes last, so that a room with a small gap sends its pack before the next of a large gap.
+            if (outboundStreams.remove(stream)) {
+                outboundStreams.add(stream);
             }
             manager.activateOutbound(this);
         }
@@ -206,7 +206,7 @@ public final class Connection {
         boolean shouldRead = queuedBytes < (reading ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2);
         if (open && shouldRead != reading) {
             reading = shouldRead;
-            scheduler.emit(new Effect.SetReading(id, reading));
+            scheduler.emitEffect(new Effect.SetReading(id, reading));
             responseDeadline = Scheduler.NEVER;
             livenessAlarm.wakeNow();
         }
@@ -219,7 +219,7 @@ public final class Connection {
 
     /** Charges work that brought no new events. A peer over its budget waits, in all rooms. */
     public void chargeOverhead(long cost, String cause) {
-        peer.overheadBudget.spend(scheduler.getNow(), (double) cost);
+        peer.overheadBudget.spendTokens(scheduler.getNow(), (double) cost);
         if (peer.overheadBudget.getAvailableMillis(scheduler.getNow()) > scheduler.getNow()) {
             peer.evidence = "exceeded its budget for " + cause;
         }
@@ -227,11 +227,11 @@ public final class Connection {
 
     /** Charges work that this peer's events caused outside its own slices. */
     public void chargeInbound(long cost) {
-        FairQueue.charge(peer.inboundAccount, cost);
+        FairQueue.chargeAccount(peer.inboundAccount, cost);
     }
 
     /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
-    public void reject(String cause) {
+    public void rejectPeer(String cause) {
         peer.protocolFaults.recordFailure(scheduler.getNow());
         peer.evidence = cause;
         manager.closeConnection(this, true, cause);
@@ -241,7 +241,7 @@ public final class Connection {
         responseTimeout.recordFrame(frameBytes);
         recordHeard();
         if (message instanceof Ping && unsentBytes < MAX_UNSENT_BYTES) {
-            send(new Pong());
+            sendMessage(new Pong());
         } else if (!(message instanceof Pong)) {
             scheduleAcknowledgement();
         }
@@ -268,8 +268,8 @@ public final class Connection {
     void markClosed() {
         open = false;
         messages.clear();
-        inboundLanes.clear();
-        outboundLanes.clear();
+        inboundStreams.clear();
+        outboundStreams.clear();
     }
 
     void activateWorkers() {
@@ -321,7 +321,7 @@ public final class Connection {
             return;
         }
         if (now >= acknowledgeDeadline) {
-            send(new Pong());
+            sendMessage(new Pong());
         }
         if (!reading) {
             // The peer's unread frames expect responses too.
@@ -340,12 +340,12 @@ public final class Connection {
         return availableMillis > now;
     }
 
-    /** Runs a slice of the first lane and moves it to the end. A lane without work leaves until it is scheduled again. */
-    private static long runNextLane(SequencedSet<Lane> lanes) {
-        Lane lane = lanes.removeFirst();
-        long cost = lane.hasWork() ? lane.runSlice() : 0;
-        if (lane.hasWork()) {
-            lanes.add(lane);
+    /** Runs a slice of the first stream and moves it to the end. A stream without work leaves until it is scheduled again. */
+    private static long runNextStream(SequencedSet<StreamWorker> streams) {
+        StreamWorker stream = streams.removeFirst();
+        long cost = stream.hasWork() ? stream.runSlice() : 0;
+        if (stream.hasWork()) {
+            streams.add(stream);
         }
         return cost;
     }
@@ -363,7 +363,7 @@ public final class Connection {
             // Packs alternate with other messages, so that neither kind can starve the other.
             laneNext = !laneNext;
             if (hasLane() && (laneNext || !hasMessage())) {
-                return runNextLane(inboundLanes);
+                return runNextStream(inboundStreams);
             }
             QueuedMessage queued = messages.remove();
             addQueuedBytes(-queued.bytes);
@@ -375,19 +375,19 @@ public final class Connection {
         }
 
         private boolean hasLane() {
-            return !inboundLanes.isEmpty() && manager.isStorageAvailable();
+            return !inboundStreams.isEmpty() && manager.isStorageAvailable();
         }
     }
 
     private final class OutboundWorker implements FairQueue.Worker {
         @Override
         public boolean hasWork() {
-            return open && !outboundLanes.isEmpty() && unsentBytes < getWriteWindowBytes() && !isThrottled();
+            return open && !outboundStreams.isEmpty() && unsentBytes < getWriteWindowBytes() && !isThrottled();
         }
 
         @Override
         public long runSlice() {
-            return runNextLane(outboundLanes);
+            return runNextStream(outboundStreams);
         }
     }
 }

@@ -67,7 +67,7 @@ final class DialBudgets {
         if (!target.isUrgent(now) && (retry || target.isLazyHandshake(now)) && isDistant(target.peer)) {
             cost *= (metered ? 1 : manager.getLinkShareFactor()) + manager.getCongestionMillis() / 1000.0;
         }
-        selectBudget(target, now).spend(now, cost);
+        selectBudget(target, now).spendTokens(now, cost);
     }
 
     /** Records contact with {@code peer}, before its failures are reset. */
@@ -77,7 +77,7 @@ final class DialBudgets {
         if (peer.failureCount > 0
                 && peer.hasLongRoundTrip()
                 && distantProbes.getAvailableMillis(now) <= now + SLOW_RETRY_MILLIS) {
-            distantProbes.spend(now, DISTANT_SUCCESS_PAUSE_SECONDS * DISTANT_PROBE_RATE);
+            distantProbes.spendTokens(now, DISTANT_SUCCESS_PAUSE_SECONDS * DISTANT_PROBE_RATE);
         }
     }
 

@@ -60,11 +60,11 @@ public final class Dialer {
         final long id;
         final DialTarget target;
         final long startMillis;
-        final boolean handshakePaid;
+        final boolean handshakeCharged;
         Phase phase = Phase.CONNECTING;
 
-        Dial(long id, DialTarget target, long startMillis, boolean handshakePaid) {
-            this.handshakePaid = handshakePaid;
+        Dial(long id, DialTarget target, long startMillis, boolean handshakeCharged) {
+            this.handshakeCharged = handshakeCharged;
             this.id = id;
             this.target = target;
             this.startMillis = startMillis;
@@ -89,7 +89,7 @@ public final class Dialer {
     }
 
     /** Renews a demand. With a connection in place, it only keeps that from being closed as idle. */
-    public void demand(Peer peer, Demand demand) {
+    public void renewDemand(Peer peer, Demand demand) {
         if (peer.connection != null) {
             peer.connection.markUsed();
             return;
@@ -117,10 +117,10 @@ public final class Dialer {
                 abortDial(other);
             }
         }
-        if (dial.handshakePaid || peer.handshakeFailed || dial.target.hasDemand(Demand.CONNECT, now)) {
+        if (dial.handshakeCharged || peer.handshakeFailed || dial.target.hasDemand(Demand.CONNECT, now)) {
             secureDial(dial);
         } else {
-            scheduler.schedule(now + PROBE_LINGER_MILLIS, () -> {
+            scheduler.scheduleAction(now + PROBE_LINGER_MILLIS, () -> {
                 if (dial.phase == Phase.CONNECTED) {
                     abortDial(dial);
                 }
@@ -219,7 +219,7 @@ public final class Dialer {
         target.lastDialMillis = now;
         target.retryAtOnce = false;
         List<String> addresses = peer.getAddresses();
-        scheduler.emit(new Effect.Dial(dial.id, addresses.get(peer.failureCount % addresses.size())));
+        scheduler.emitEffect(new Effect.Dial(dial.id, addresses.get(peer.failureCount % addresses.size())));
         failAfter(dial, Phase.CONNECTING, timeoutMillis);
     }
 
@@ -240,7 +240,7 @@ public final class Dialer {
 
     private void secureDial(Dial dial) {
         dial.phase = Phase.SECURING;
-        scheduler.emit(new Effect.Secure(dial.id));
+        scheduler.emitEffect(new Effect.Secure(dial.id));
         failAfter(
                 dial,
                 Phase.SECURING,
@@ -249,7 +249,7 @@ public final class Dialer {
     }
 
     private void failAfter(Dial dial, Phase phase, long timeoutMillis) {
-        scheduler.schedule(scheduler.getNow() + timeoutMillis, () -> {
+        scheduler.scheduleAction(scheduler.getNow() + timeoutMillis, () -> {
             if (dial.phase == phase && dials.containsKey(dial.id)) {
                 abortDial(dial);
                 recordFailure(dial);
@@ -272,7 +272,7 @@ public final class Dialer {
 
     private void abortDial(Dial dial) {
         if (removeDial(dial)) {
-            scheduler.emit(new Effect.Close(dial.id));
+            scheduler.emitEffect(new Effect.Close(dial.id));
         }
     }
 

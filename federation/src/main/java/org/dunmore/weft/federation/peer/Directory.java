@@ -151,7 +151,7 @@ public final class Directory {
         if (message.digest() == digest) {
             return 0;
         }
-        connection.send(new DirectorySummary(records.keySet()
+        connection.sendMessage(new DirectorySummary(records.keySet()
                 .longStream()
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
@@ -186,7 +186,7 @@ public final class Directory {
 
     static void sendRecords(Connection connection, List<byte[]> records) {
         for (int start = 0; start < records.size(); start += DirectoryRecords.MAX_RECORDS) {
-            connection.send(new DirectoryRecords(
+            connection.sendMessage(new DirectoryRecords(
                     records.subList(start, Math.min(records.size(), start + DirectoryRecords.MAX_RECORDS))));
         }
     }

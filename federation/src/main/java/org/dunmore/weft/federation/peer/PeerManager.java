@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** The connections of one node: at most one for each peer, kept alive, and served fairly. */
 public final class PeerManager {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PeerManager.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PeerManager.class);
 
     /** The cost of a message that needs no look-up. */
     private static final int MESSAGE_COST = 10;
@@ -99,7 +99,7 @@ public final class PeerManager {
     }
 
     /** Publishes this server's descriptor. Call it once the listener can take calls. */
-    public void start() {
+    public void publishDescriptor() {
         directory.publishOwnDescriptor();
     }
 
@@ -156,7 +156,7 @@ public final class PeerManager {
                 connection.enqueueMessage(message, frame.length);
             }
         } catch (MalformedDataException e) {
-            connection.reject("sent a malformed frame: " + e.getMessage());
+            connection.rejectPeer("sent a malformed frame: " + e.getMessage());
         }
     }
 
@@ -261,7 +261,7 @@ public final class PeerManager {
     void activateInbound(Connection connection) {
         if (connection.inboundWorker.hasWork()) {
             Peer peer = connection.getPeer();
-            inboundQueue.activate(
+            inboundQueue.activateAccount(
                     peer.inboundAccount, () -> peer.connection == null ? null : peer.connection.inboundWorker);
         }
     }
@@ -269,7 +269,7 @@ public final class PeerManager {
     void activateOutbound(Connection connection) {
         if (connection.outboundWorker.hasWork()) {
             Peer peer = connection.getPeer();
-            outboundQueue.activate(
+            outboundQueue.activateAccount(
                     peer.outboundAccount, () -> peer.connection == null ? null : peer.connection.outboundWorker);
         }
     }
@@ -285,7 +285,7 @@ public final class PeerManager {
                 default -> listener.onMessage(connection, message);
             };
         } catch (MalformedDataException e) {
-            connection.reject("sent an invalid " + message.getClass().getSimpleName() + ": " + e.getMessage());
+            connection.rejectPeer("sent an invalid " + message.getClass().getSimpleName() + ": " + e.getMessage());
         }
         connection.chargeOverhead(cost, "requests");
         return cost;
@@ -309,7 +309,7 @@ public final class PeerManager {
 
     void closeConnection(Connection connection, boolean failed, String cause) {
         if (connection.isOpen()) {
-            scheduler.emit(new Effect.Close(connection.id));
+            scheduler.emitEffect(new Effect.Close(connection.id));
             removeConnection(connection, failed, cause);
         }
     }
@@ -321,14 +321,15 @@ public final class PeerManager {
         if (!directory.isCurrent(certificate)) {
             // Without the record, that server could not tell its operator why every peer refuses it.
             DirectoryRecords cause = new DirectoryRecords(List.of(directory.getInvalidatingRecord(certificate)));
-            scheduler.emit(new Effect.Send(connectionId, MessageCodec.encode(cause)));
-            scheduler.schedule(now + REFUSAL_DELAY_MILLIS, () -> scheduler.emit(new Effect.Close(connectionId)));
+            scheduler.emitEffect(new Effect.Send(connectionId, MessageCodec.encode(cause)));
+            scheduler.scheduleAction(
+                    now + REFUSAL_DELAY_MILLIS, () -> scheduler.emitEffect(new Effect.Close(connectionId)));
             return;
         }
         if (peer.getName().equals(context.getServerName())
                 || peer.protocolFaults.getEndMillis() > now
                 || (existing != null && winsSimultaneousOpen(existing, outbound))) {
-            scheduler.emit(new Effect.Close(connectionId));
+            scheduler.emitEffect(new Effect.Close(connectionId));
             return;
         }
         if (existing != null) {
@@ -337,7 +338,7 @@ public final class PeerManager {
         Connection connection = new Connection(connectionId, peer, certificate, outbound, this, scheduler);
         connections.put(connectionId, connection);
         peer.connection = connection;
-        LOGGER.debug("Connected to {}, round trip {} ms", peer.getName(), peer.roundTripMillis);
+        LOG.debug("Connected to {}, round trip {} ms", peer.getName(), peer.roundTripMillis);
         connection.chargeOverhead(CONNECTION_COST, "connections");
         sendDirectoryDigest(connection);
         listener.onConnected(connection);
@@ -354,7 +355,7 @@ public final class PeerManager {
 
     private void removeConnection(Connection connection, boolean failed, String cause) {
         Peer peer = connection.getPeer();
-        LOGGER.debug("Disconnected from {}: {}", peer.getName(), cause);
+        LOG.debug("Disconnected from {}: {}", peer.getName(), cause);
         connections.remove(connection.id);
         connection.markClosed();
         peer.connection = null;
@@ -376,13 +377,13 @@ public final class PeerManager {
     private void sendHeartbeat() {
         long now = scheduler.getNow();
         boolean metered = context.settings().metered();
-        Connection quietest = null;
+        Connection longestSilent = null;
         for (Connection connection : getConnections()) {
             if (now - connection.lastUsedMillis > IDLE_TIMEOUT_MILLIS && connections.size() > MIN_CONNECTION_COUNT) {
                 closeConnection(connection, false, "idle");
             } else if ((metered || now - connection.lastHeardMillis >= getPermittedSilence(connection.getPeer()))
-                    && (quietest == null || connection.lastHeardMillis < quietest.lastHeardMillis)) {
-                quietest = connection;
+                    && (longestSilent == null || connection.lastHeardMillis < longestSilent.lastHeardMillis)) {
+                longestSilent = connection;
             }
         }
         if (connections.isEmpty()) {
@@ -393,8 +394,8 @@ public final class PeerManager {
                 sendDirectoryDigest(connection);
             }
         }
-        if (quietest != null) {
-            quietest.checkAlive(HEARTBEAT_INTERVAL_MILLIS);
+        if (longestSilent != null) {
+            longestSilent.checkAlive(HEARTBEAT_INTERVAL_MILLIS);
         }
         heartbeatAlarm.wakeAfter(metered ? METERED_HEARTBEAT_INTERVAL_MILLIS : HEARTBEAT_INTERVAL_MILLIS);
     }
@@ -408,7 +409,7 @@ public final class PeerManager {
 
     private void sendDirectoryDigest(Connection connection) {
         connection.sentDirectoryDigest = directory.getDigest();
-        connection.send(new DirectoryDigest(directory.getDigest()));
+        connection.sendMessage(new DirectoryDigest(directory.getDigest()));
     }
 
     private void forwardRecords() {

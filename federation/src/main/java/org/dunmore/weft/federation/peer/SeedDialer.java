@@ -55,7 +55,7 @@ final class SeedDialer {
         Seed seed = findSeed(connectionId);
         if (seed != null) {
             seed.roundTripMillis = roundTripMillis;
-            scheduler.emit(new Effect.Secure(connectionId));
+            scheduler.emitEffect(new Effect.Secure(connectionId));
         }
     }
 
@@ -92,10 +92,10 @@ final class SeedDialer {
             }
             long connectionId = manager.allocateConnectionId();
             seed.connectionId = connectionId;
-            scheduler.emit(new Effect.Dial(connectionId, seed.address));
-            scheduler.schedule(now + DIAL_TIMEOUT_MILLIS, () -> {
+            scheduler.emitEffect(new Effect.Dial(connectionId, seed.address));
+            scheduler.scheduleAction(now + DIAL_TIMEOUT_MILLIS, () -> {
                 if (seed.connectionId == connectionId) {
-                    scheduler.emit(new Effect.Close(connectionId));
+                    scheduler.emitEffect(new Effect.Close(connectionId));
                     handleClosed(connectionId);
                 }
             });

@@ -24,7 +24,7 @@ final class AnnouncedTips {
     }
 
     /** Replaces the last announcement, but keeps waiting for tips that are already awaited. */
-    void add(List<EventId> tips, long now) {
+    void recordTips(List<EventId> tips, long now) {
         newerTips = tips;
         newerSinceMillis = now;
     }

@@ -5,7 +5,7 @@ import java.util.Map;
 /** The policy of one room for which peers to link with and how events travel among them. */
 public interface Dissemination {
     /** Sets link modes and demands connections. Returns when to call again if nothing changes. */
-    long update(long now);
+    long updateLinks(long now);
 
     long getAnnounceIntervalMillis(RoomLink link);
 

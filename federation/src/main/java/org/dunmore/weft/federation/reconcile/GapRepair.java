@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** Decides when announced events are overdue, and from which one peer to fetch them. */
 final class GapRepair {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GapRepair.class);
+    private static final Logger LOG = LoggerFactory.getLogger(GapRepair.class);
 
     // A transfer at these rates, in bytes a second, holds off a fetch from a far peer and from a near peer.
     private static final int FAR_PROGRESS_RATE = 3000;
@@ -63,7 +63,7 @@ final class GapRepair {
     }
 
     /** Grafts or resynchronizes links whose announcements are overdue, and returns when to call again. */
-    long update(Collection<RoomLink> links, long now) {
+    long repairGaps(Collection<RoomLink> links, long now) {
         long nextMillis = Scheduler.NEVER;
         RoomLink best = null;
         endUselessTrial(now);
@@ -109,7 +109,7 @@ final class GapRepair {
 
     private void graftLink(RoomLink link, long now) {
         long rate = transfer.getRate(TRIAL_INTERVAL_MILLIS, now);
-        LOGGER.debug(
+        LOG.debug(
                 "Grafting {} from {} in mode {}, while {} bytes a second arrive",
                 replica.getRoom().getId(),
                 link.getPeer().getName(),
@@ -122,7 +122,7 @@ final class GapRepair {
             trialLink = link.getPeer().hasShortRoundTrip() && !fastBeforeTrial ? null : link;
             rateBeforeTrial = Math.max(rate, transfer.getMeanRate());
         }
-        link.graft(now);
+        link.startGraft(now);
     }
 
     /** If a second source is not faster than the first was alone, the two only share the link. Beside a fast source, a trial only fetches what that one may be withholding. */
@@ -142,7 +142,7 @@ final class GapRepair {
     private void checkOwnStream(RoomLink link, long missingSince, long now) {
         link.extendGraft(now);
         if (now - Math.max(missingSince, link.getIdleSinceMillis()) > 2 * getCongestedStallMillis(link)) {
-            link.resynchronize("announced events that it did not deliver");
+            link.resynchronizeStream("announced events that it did not deliver");
             if (link.isSuspended()) {
                 link.announcedTips.clear();
             }

@@ -12,7 +12,7 @@ import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Reassembles the packs of one subscription and imports them in order. */
-final class InboundStream implements Connection.Lane {
+final class InboundStream implements Connection.StreamWorker {
     private static final int STATUS_BYTES = 8;
 
     /** A usual pack of 4,096 events takes three slices, and its last few events are hashed in the slice that stores it. */
@@ -113,7 +113,7 @@ final class InboundStream implements Connection.Lane {
             removeItem();
         }
         if (currentImport != null && equals(replica.getAuthorizingStream()) && !currentImport.isAborted()) {
-            currentImport.abort();
+            currentImport.abortImport();
         }
         replica.endAuthorization(this);
         if (equals(table.hashingStream)) {
@@ -218,7 +218,7 @@ final class InboundStream implements Connection.Lane {
             if (resolution == PackImport.Resolution.COMPLETE) {
                 return cost + replica.finishImport(this, packImport, item.bytes);
             }
-            link.resynchronize("sent events with unknown parents");
+            link.resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
             link.recordFault("sent an invalid pack: " + e.getMessage());
         }

@@ -68,7 +68,7 @@ final class LinkAdvertiser {
         }
         if (sentMode != mode) {
             sentMode = mode;
-            connection.send(new Link(roomId, mode));
+            connection.sendMessage(new Link(roomId, mode));
         }
     }
 
@@ -78,7 +78,7 @@ final class LinkAdvertiser {
         Set<Integer> presence = replica.isMember(peer.getName()) ? ownPresence : Set.of();
         if (link.isEager() && !presence.equals(sentPresence)) {
             sentPresence = presence;
-            connection.send(new Presence(
+            connection.sendMessage(new Presence(
                     roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
         }
         long nextMillis = Math.min(reportBacklog(connection, now), announceTips(connection, now));
@@ -94,7 +94,7 @@ final class LinkAdvertiser {
         if (now < dueMillis && sentBacklogCount > 0) {
             return dueMillis;
         }
-        connection.send(new Backlog(roomId, count));
+        connection.sendMessage(new Backlog(roomId, count));
         sentBacklogCount = count;
         lastBacklogMillis = now;
         return Scheduler.NEVER;
@@ -131,7 +131,7 @@ final class LinkAdvertiser {
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
         }
-        current.send(new Announce(roomId, tips));
+        current.sendMessage(new Announce(roomId, tips));
         announcedLength = room.getLength();
         lastAnnounceMillis = now;
         return announcedAllTips ? Scheduler.NEVER : now + interval;
@@ -149,7 +149,7 @@ final class LinkAdvertiser {
             if (origin.getCertificate().name().equals(peer.getName())) {
                 StoredEvent head = room.getEvent(origin.getLatestBranch().getHeadPosition());
                 Event event = room.rebuildEvent(head);
-                source.send(new RoomProof(
+                source.sendMessage(new RoomProof(
                         roomId,
                         origin.getCertificate().encoded(),
                         new EventCodec().encode(event),

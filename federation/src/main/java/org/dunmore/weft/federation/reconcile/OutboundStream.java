@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a peer the part of a room's log that it lacks, and then each new event. Live and bulk share this code. */
-final class OutboundStream implements Connection.Lane {
+final class OutboundStream implements Connection.StreamWorker {
     static final int MAX_TARGET_COUNT = 4096;
     static final int MIN_TARGET_COUNT = 256;
 
@@ -87,7 +87,7 @@ final class OutboundStream implements Connection.Lane {
         }
     }
 
-    void wake() {
+    void scheduleWork() {
         if (hasWork()) {
             connection.scheduleOutbound(this);
         }
@@ -120,7 +120,8 @@ final class OutboundStream implements Connection.Lane {
         if (pendingPack == null && cursor >= getLimit() && isStatusDue()) {
             caughtUp = true;
             closed = !request.follow();
-            connection.send(new StreamStatus(request.streamId(), canServe() ? Status.CAUGHT_UP : Status.FORBIDDEN));
+            connection.sendMessage(
+                    new StreamStatus(request.streamId(), canServe() ? Status.CAUGHT_UP : Status.FORBIDDEN));
         }
         return cost;
     }
@@ -291,7 +292,7 @@ final class OutboundStream implements Connection.Lane {
         }
         int chunkBytes = bytes.length > PackChunk.MAX_BYTES ? connection.getChunkBytes() : PackChunk.MAX_BYTES;
         int end = Math.min(bytes.length, pendingOffset + chunkBytes);
-        connection.send(new PackChunk(
+        connection.sendMessage(new PackChunk(
                 request.streamId(),
                 pendingBacklogCount,
                 bytes.length,

@@ -21,7 +21,7 @@ final class ReadRights {
     }
 
     /** Resolves the current state, and returns whether the joined servers changed. */
-    boolean refresh() {
+    boolean refreshState() {
         RoomServers servers = room.getServers();
         RoomState currentState = room.getCurrentState();
         boolean joinRuleChanged = !currentState.getJoinRule().equals(state.getJoinRule());

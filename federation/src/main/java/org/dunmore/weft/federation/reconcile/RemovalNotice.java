@@ -49,7 +49,7 @@ final class RemovalNotice {
     }
 
     /** Examines each announcement of a peer that is not joined once, as soon as this server holds its tips. */
-    void update(Connection connection) {
+    void examineTips(Connection connection) {
         if (replica.isMember(serverName)) {
             position = -1;
             return;
@@ -90,11 +90,11 @@ final class RemovalNotice {
             EventSet held = EventSet.computeCausalPast(room, tipPositions);
             if (EventSet.computeCausalPast(room, removalPosition).isProvableTo(held)) {
                 position = removalPosition;
-                connection.send(new Announce(
+                connection.sendMessage(new Announce(
                         room.getId(), List.of(room.getEvent(position).getId())));
             } else {
                 Origin writer = room.getOrigin(room.getEvent(removalPosition));
-                connection.send(
+                connection.sendMessage(
                         new RemovalHint(room.getId(), writer.getCertificate().name()));
             }
         }

@@ -135,10 +135,10 @@ public final class Replicator {
         }
         switch (message) {
             case Subscribe subscribe -> {
-                connection.send(new StreamStatus(subscribe.streamId(), Status.UNKNOWN_ROOM));
-                connection.send(new UnknownRoom(message.roomId()));
+                connection.sendMessage(new StreamStatus(subscribe.streamId(), Status.UNKNOWN_ROOM));
+                connection.sendMessage(new UnknownRoom(message.roomId()));
             }
-            case Announce _, Link _, HeadsRequest _ -> connection.send(new UnknownRoom(message.roomId()));
+            case Announce _, Link _, HeadsRequest _ -> connection.sendMessage(new UnknownRoom(message.roomId()));
             default -> {}
         }
         return 20;
@@ -185,12 +185,12 @@ public final class Replicator {
     }
 
     private long restoreRoom(Connection connection, RoomProof proof) {
-        ServerCertificate certificate = context.trustRoot().verify(proof.certificate());
+        ServerCertificate certificate = context.trustRoot().verifyCertificate(proof.certificate());
         Event event = new EventCodec().decode(proof.encodedEvent(), proof.content());
         if (!certificate.name().equals(context.getServerName())
                 || !event.origin().equals(certificate.key())
                 || !event.getRoomId().equals(proof.roomId())
-                || !Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
+                || !Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
             throw new MalformedDataException("room proof is not an event that this server signed in that room");
         }
         removeFinishedFetches();

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /** One room's exchange with one peer: the link's mode and a stream in each direction. */
 public final class RoomLink {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RoomLink.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RoomLink.class);
 
     /** A stream restarts when its duplicates exceed twice its new events by this many: another source is ahead. */
     private static final int MAX_DUPLICATE_SCORE = 128;
@@ -183,10 +183,10 @@ public final class RoomLink {
     }
 
     /** Ends the link of an empty room. A peer that counts this server as a member then repeats what it has announced. */
-    void discard() {
+    void discardLink() {
         closeStreams();
         if (connection != null) {
-            connection.send(new UnknownRoom(roomId));
+            connection.sendMessage(new UnknownRoom(roomId));
         }
     }
 
@@ -213,7 +213,7 @@ public final class RoomLink {
     }
 
     /** Brings the mode, subscription and announcements up to date, and returns when to call again. */
-    long update(long now) {
+    long updateLink(long now) {
         if (connection == null) {
             return Scheduler.NEVER;
         }
@@ -221,18 +221,18 @@ public final class RoomLink {
         if (getMode() != LinkMode.NONE || inbound != null) {
             connection.markUsed();
         }
-        removalNotice.update(connection);
+        removalNotice.examineTips(connection);
         wakeOutbound();
         return Math.min(updateSubscription(connection, now), advertiser.sendReports(connection, now));
     }
 
     void wakeOutbound() {
         if (outbound != null) {
-            outbound.wake();
+            outbound.scheduleWork();
         }
     }
 
-    void graft(long now) {
+    void startGraft(long now) {
         grafted = true;
         lastGraftMillis = now;
         lastActiveMillis = now;
@@ -252,8 +252,8 @@ public final class RoomLink {
     }
 
     /** Restarts the stream after an exchange of heads, which finds forks. A peer for which that never helps is at fault. */
-    void resynchronize(String cause) {
-        LOGGER.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
+    void resynchronizeStream(String cause) {
+        LOG.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
         if (++unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
             if (replica.isJoined() || replica.getRoom().getLength() == 0 || !replica.isMember(peer.getName())) {
                 recordFault(cause);
@@ -275,12 +275,12 @@ public final class RoomLink {
 
     void recordFault(String cause) {
         budget.recordFault(replica.getNow(), cause);
-        suspend();
+        suspendPeer();
     }
 
     /** Stops taking events from the peer, until its budget allows. */
-    void suspend() {
-        LOGGER.warn(
+    void suspendPeer() {
+        LOG.warn(
                 "Throttling {} in room {} for {} ms: {}",
                 peer.getName(),
                 roomId,
@@ -313,7 +313,7 @@ public final class RoomLink {
                 packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= openedLength);
         duplicateScore = Math.max(0, duplicateScore + (overtaken ? eventCount : 0) - 3 * newCount);
         if (duplicateScore >= MAX_DUPLICATE_SCORE) {
-            LOGGER.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
+            LOG.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
             lastOvertakenMillis = replica.getNow();
             restartStream();
         }
@@ -326,7 +326,7 @@ public final class RoomLink {
             replica.wakeNow();
         }
         if (status == Status.DIVERGED) {
-            resynchronize("refused heads with a locator");
+            resynchronizeStream("refused heads with a locator");
         } else if (joinCallback != null) {
             endJoinFetch(status);
         } else if (status != Status.CAUGHT_UP) {
@@ -345,7 +345,7 @@ public final class RoomLink {
                 updateSubscription(source, replica.getNow());
             }
             case Announce announce -> {
-                announcedTips.add(announce.tips(), replica.getNow());
+                announcedTips.recordTips(announce.tips(), replica.getNow());
                 removalNotice.recordTips(announce.tips());
                 if (replica.isJoined() && replica.isMember(peer.getName())) {
                     // These tips cannot be overdue for a second, and an update visits every link of the room.
@@ -370,7 +370,7 @@ public final class RoomLink {
             case HeadsRequest _ -> {
                 boolean permitted = replica.getRights().isJoined(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
-                source.send(new Heads(roomId, heads));
+                source.sendMessage(new Heads(roomId, heads));
                 return HeadsBuilder.estimateCost(room, heads)
                         + source.getResponseCost((long) Head.TYPICAL_BYTES * heads.size());
             }
@@ -409,12 +409,12 @@ public final class RoomLink {
         Room room = replica.getRoom();
         PeerHoldings holdings = new PeerHoldings(room, subscribe.heads());
         if (room.getLength() == 0 || holdings.hasDiverged()) {
-            source.send(new StreamStatus(
+            source.sendMessage(new StreamStatus(
                     subscribe.streamId(), holdings.hasDiverged() ? Status.DIVERGED : Status.UNKNOWN_ROOM));
         } else {
             outbound = new OutboundStream(replica, this, source, subscribe, holdings);
             replica.addSendingLink(this);
-            outbound.wake();
+            outbound.scheduleWork();
         }
         return 200 + holdings.getCost();
     }
@@ -459,15 +459,15 @@ public final class RoomLink {
             return now + RoomReplica.BUSY_INTERVAL_MILLIS;
         }
         if (!needsHeads) {
-            subscribe(current);
+            openInbound(current);
         } else if (!awaitsHeads) {
             awaitsHeads = true;
-            current.send(new HeadsRequest(roomId));
+            current.sendMessage(new HeadsRequest(roomId));
         }
         return Scheduler.NEVER;
     }
 
-    private void subscribe(Connection current) {
+    private void openInbound(Connection current) {
         byte[] prefix = replica.takePartialPack();
         inbound = replica.openStream(this, current, prefix);
         duplicateScore = 0;
@@ -476,13 +476,13 @@ public final class RoomLink {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
         List<Head> heads = HeadsBuilder.buildHeads(replica.getRoom(), suspectedForkOrigins);
-        current.send(new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint));
+        current.sendMessage(new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint));
         current.chargeOverhead(HeadsBuilder.estimateCost(replica.getRoom(), heads), "subscriptions");
     }
 
     private void cancelInbound() {
         if (inbound != null && connection != null) {
-            connection.send(new Unsubscribe(roomId));
+            connection.sendMessage(new Unsubscribe(roomId));
         }
         closeInbound();
     }

@@ -95,14 +95,14 @@ public final class RoomReplica {
                 replicator.getPackCache(),
                 () -> replicator.getPeers().isStorageAvailable() ? getSendableLength() : 0);
         observedLength = durableLength;
-        alarm = new Alarm(scheduler, this::update);
+        alarm = new Alarm(scheduler, this::updateLinks);
         dissemination = replicator.createDissemination(this);
         refreshRights();
         if (durableLength == 0 ? room.getLength() > 0 : members.isEmpty()) {
             finishRecovery();
         }
-        scheduler.schedule(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
-        scheduler.schedule(getNow() + RESTORE_TIMEOUT_MILLIS, this::finishRecovery);
+        scheduler.scheduleAction(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
+        scheduler.scheduleAction(getNow() + RESTORE_TIMEOUT_MILLIS, this::finishRecovery);
         alarm.wakeNow();
     }
 
@@ -266,7 +266,7 @@ public final class RoomReplica {
      */
     boolean authorizeSlice(InboundStream stream, PackImport packImport) {
         if (authorizingStream == null) {
-            packImport.verify();
+            packImport.verifyEvents();
             ownForkCount = packImport.countForks(stream.link.getPeer().getName());
             if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
                 throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
@@ -286,7 +286,7 @@ public final class RoomReplica {
             authorizingStream = null;
             while (!waitingSends.isEmpty()) {
                 CompletableFuture<Void> send = waitingSends.remove();
-                scheduler.schedule(0, () -> send.complete(null));
+                scheduler.scheduleAction(0, () -> send.complete(null));
             }
         }
     }
@@ -300,7 +300,7 @@ public final class RoomReplica {
         importing = true;
         LogRange range;
         try {
-            range = packImport.commit();
+            range = packImport.commitEvents();
         } finally {
             importing = false;
         }
@@ -398,7 +398,7 @@ public final class RoomReplica {
             link.getBudget().recordForkTips(getNow(), forkTipCount);
         }
         if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
-            link.suspend();
+            link.suspendPeer();
         }
     }
 
@@ -406,7 +406,7 @@ public final class RoomReplica {
         long startWorkCount = room.getWorkCount();
         boolean firstRefresh = rights.getVersion() < 0;
         boolean wasJoined = isJoined();
-        if (rights.refresh()) {
+        if (rights.refreshState()) {
             members = rights.getJoinedServers().stream()
                     .filter(name -> !name.equals(context.getServerName()))
                     .map(replicator.getPeers().getDirectory()::getPeer)
@@ -428,7 +428,7 @@ public final class RoomReplica {
     /** Ends the wait for this server's own chain, unless the room is still being fetched from its start. */
     private void expireRecovery() {
         if (replicator.isRestoring(this) && (room.getLength() == 0 || isReceiving())) {
-            scheduler.schedule(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
+            scheduler.scheduleAction(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
         } else {
             finishRecovery();
         }
@@ -440,22 +440,22 @@ public final class RoomReplica {
                 getLink(member);
             }
         }
-        long nextMillis = Math.min(now + IDLE_INTERVAL_MILLIS, dissemination.update(now));
+        long nextMillis = Math.min(now + IDLE_INTERVAL_MILLIS, dissemination.updateLinks(now));
         disseminationDueMillis = Math.min(nextMillis, now + ACTIVE_DISSEMINATION_INTERVAL_MILLIS);
         return nextMillis;
     }
 
-    private void update() {
+    private void updateLinks() {
         long now = getNow();
         if (room.getLength() == 0 && replicator.discardIfUnused(this)) {
-            List.copyOf(links.values()).forEach(RoomLink::discard);
+            List.copyOf(links.values()).forEach(RoomLink::discardLink);
             return;
         }
         long nextMillis = now < disseminationDueMillis ? disseminationDueMillis : updateDissemination(now);
         List<RoomLink> currentLinks = List.copyOf(links.values());
-        nextMillis = Math.min(nextMillis, repair.update(currentLinks, now));
+        nextMillis = Math.min(nextMillis, repair.repairGaps(currentLinks, now));
         for (RoomLink link : currentLinks) {
-            nextMillis = Math.min(nextMillis, link.update(now));
+            nextMillis = Math.min(nextMillis, link.updateLink(now));
         }
         alarm.wakeAt(Math.max(nextMillis, now + 1));
     }

@@ -22,7 +22,7 @@ public final class Alarm {
     public void wakeAt(long millis) {
         if (millis < dueMillis) {
             dueMillis = millis;
-            scheduler.schedule(millis, () -> {
+            scheduler.scheduleAction(millis, () -> {
                 if (dueMillis == millis) {
                     dueMillis = Scheduler.NEVER;
                     action.run();

@@ -55,7 +55,7 @@ public final class Scheduler {
         return random.nextDouble();
     }
 
-    public void schedule(long dueMillis, Runnable action) {
+    public void scheduleAction(long dueMillis, Runnable action) {
         timers.add(new Timer(Math.max(dueMillis, getNow()), timerCount++, action));
     }
 
@@ -88,7 +88,7 @@ public final class Scheduler {
         return timers.isEmpty() ? NEVER : timers.element().dueMillis;
     }
 
-    public void emit(Effect effect) {
+    public void emitEffect(Effect effect) {
         effects.add(effect);
     }
 
@@ -101,7 +101,7 @@ public final class Scheduler {
     /** Runs {@code action} once all writes so far are durable. */
     public void runAfterSync(Runnable action) {
         syncActions.add(action);
-        emit(new Effect.Sync(++requestedSyncCount));
+        emitEffect(new Effect.Sync(++requestedSyncCount));
     }
 
     public void completeSync(long token) {

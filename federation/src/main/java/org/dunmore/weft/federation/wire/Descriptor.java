@@ -26,9 +26,10 @@ public record Descriptor(
     /** Reads a descriptor and its signature, and checks both. Throws {@link MalformedDataException}. */
     public static Descriptor readVerified(ByteReader reader, TrustRoot trustRoot) {
         Descriptor descriptor = readFields(
-                trustRoot.verify(reader.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length")), reader);
+                trustRoot.verifyCertificate(reader.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length")),
+                reader);
         byte[] signature = reader.readBytes(Ed25519.SIGNATURE_BYTES);
-        if (!Ed25519.verify(descriptor.certificate.key(), descriptor.getSignedBytes(), signature)) {
+        if (!Ed25519.verifySignature(descriptor.certificate.key(), descriptor.getSignedBytes(), signature)) {
             throw new MalformedDataException("invalid signature on the descriptor of " + descriptor.certificate.name());
         }
         return descriptor;

@@ -84,7 +84,7 @@ class MessageCodecTest {
     @Test
     void mutatedFramesAreRefusedOrCanonical() {
         for (int i = 0; i < 30_000; i++) {
-            decodeIsCanonical(WireSamples.mutate(MessageCodec.encode(messages.get(i % messages.size())), random));
+            decodeIsCanonical(WireSamples.mutateBytes(MessageCodec.encode(messages.get(i % messages.size())), random));
         }
     }
 

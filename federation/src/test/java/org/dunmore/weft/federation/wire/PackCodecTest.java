@@ -78,7 +78,7 @@ class PackCodecTest {
         for (int i = 0; i < 300; i++) {
             byte[] encoded = PackCodec.encode(WireSamples.drawPack(random, 1 + random.nextInt(i % 10 == 0 ? 100 : 5)));
             for (int j = 0; j < 50; j++) {
-                decodedReferencesPointBackward(WireSamples.mutate(encoded, random));
+                decodedReferencesPointBackward(WireSamples.mutateBytes(encoded, random));
             }
         }
     }

@@ -64,7 +64,7 @@ final class WireSamples {
         return new Pack(externalIds, entries, List.of(new byte[random.nextInt(300)]));
     }
 
-    static byte[] mutate(byte[] bytes, Random random) {
+    static byte[] mutateBytes(byte[] bytes, Random random) {
         byte[] mutated =
                 Arrays.copyOf(bytes, random.nextInt(10) == 0 ? 1 + random.nextInt(bytes.length + 4) : bytes.length);
         for (int count = 1 + random.nextInt(3); count > 0; count--) {

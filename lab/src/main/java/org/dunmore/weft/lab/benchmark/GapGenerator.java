@@ -81,8 +81,8 @@ final class GapGenerator {
         while (packImport.resolveReferences() == PackImport.Resolution.INCOMPLETE) {
             packImport.takeCost();
         }
-        packImport.verify();
-        packImport.commit();
+        packImport.verifyEvents();
+        packImport.commitEvents();
     }
 
     /** Returns a room with the joins and {@code messageCount} messages, each of which carries its own signature. */
@@ -156,7 +156,7 @@ final class GapGenerator {
 
     private static ServerIdentity createIdentity(String serverName) {
         SigningKey key = deriveKey(serverName);
-        return new ServerIdentity(AUTHORITY.issue(serverName, key.getPublicKey(), 1), key);
+        return new ServerIdentity(AUTHORITY.issueCertificate(serverName, key.getPublicKey(), 1), key);
     }
 
     private static SigningKey deriveKey(String seed) {

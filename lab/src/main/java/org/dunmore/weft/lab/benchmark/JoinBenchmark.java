@@ -38,7 +38,7 @@ public final class JoinBenchmark {
         spec.serverCount = WRITER_COUNT + JOINER_COUNT;
         spec.pinToOneCore = true;
         EventLoopGroup eventLoops = HttpEndpoint.createEventLoops("benchmark", 1);
-        try (Cluster cluster = Cluster.launch(spec, Path.of(arguments[1]))) {
+        try (Cluster cluster = Cluster.launchCluster(spec, Path.of(arguments[1]))) {
             List<MatrixClient> users = cluster.getServers().stream()
                     .map(server -> new HttpEndpoint(eventLoops, server.clientUrl(), CONNECTION_COUNT))
                     .map(endpoint ->

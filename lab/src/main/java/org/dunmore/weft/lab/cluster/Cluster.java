@@ -95,10 +95,10 @@ public final class Cluster implements AutoCloseable {
 
     /**
      * Starts this host's servers in {@code directory} and returns when all serve. They end with this process, unless
-     * {@link #detach} is called.
+     * {@link #detachCluster} is called.
      */
-    public static Cluster launch(ClusterSpec spec, Path directory) throws IOException {
-        spec.validate();
+    public static Cluster launchCluster(ClusterSpec spec, Path directory) throws IOException {
+        spec.validateFields();
         Path absoluteDirectory = Files.createDirectories(directory).toRealPath();
         if (Files.exists(absoluteDirectory.resolve("servers"))) {
             throw new IOException(directory + " holds an earlier cluster: take it down and delete it, or use another");
@@ -119,7 +119,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Refers to the cluster that another process launched in {@code directory}. */
-    static Cluster attach(Path directory) throws IOException {
+    static Cluster attachCluster(Path directory) throws IOException {
         return new Cluster(directory.toRealPath(), ClusterState.load(directory));
     }
 
@@ -131,7 +131,7 @@ public final class Cluster implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("reaper.log").toFile())
                 .start();
-        network.configure();
+        network.configureNetwork();
         files.createFiles();
         Set<Integer> seedsFirst = new LinkedHashSet<>(files.listSeedServers());
         seedsFirst.addAll(state.spec.listLocalIndexes());
@@ -139,7 +139,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Lets the cluster outlive this process. */
-    synchronized void detach() {
+    synchronized void detachCluster() {
         owned = false;
         if (reaper != null) {
             // Process.destroy would also close the reaper's standard input.
@@ -309,7 +309,7 @@ public final class Cluster implements AutoCloseable {
         List<String> pids =
                 processes.stream().map(process -> Long.toString(process.pid())).toList();
         Commands.runCommand(
-                Commands.concatenate(List.of("sh", "-c", "kill -s \"$@\" || true", "sh", signal), pids), "");
+                Commands.concatenateArguments(List.of("sh", "-c", "kill -s \"$@\" || true", "sh", signal), pids), "");
         Instant deadline = Instant.now().plus(SIGNAL_TIMEOUT);
         processes.removeIf(hasReacted);
         while (!processes.isEmpty()) {
@@ -414,7 +414,7 @@ public final class Cluster implements AutoCloseable {
     /** Returns the default TCP congestion control of the servers' network, for a report. */
     public String readCongestionControl() throws IOException {
         return Commands.runCommand(
-                Commands.concatenate(
+                Commands.concatenateArguments(
                         network.getCommandPrefix(0), List.of("cat", "/proc/sys/net/ipv4/tcp_congestion_control")),
                 "");
     }
@@ -461,9 +461,9 @@ public final class Cluster implements AutoCloseable {
             for (int index : filterLocal(state.spec.powerLossServers)) {
                 files.getLoopDisk(index).unmountFileSystem();
             }
-            network.destroy();
+            network.destroyNetwork();
             Files.deleteIfExists(directory.resolve(ClusterState.FILE_NAME));
-            detach();
+            detachCluster();
         }
     }
 }

@@ -37,7 +37,7 @@ public final class ClusterCommand {
             try (FileChannel lockFile = FileChannel.open(
                     path.resolve("launcher.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 lockFile.lock();
-                action.run(Cluster.attach(path));
+                action.run(Cluster.attachCluster(path));
             }
         }
     }
@@ -68,7 +68,7 @@ public final class ClusterCommand {
         spec.serverCount = serverCount;
         spec.seed = new SecureRandom().nextLong();
         spec.pinToOneCore = pinToOneCore;
-        Cluster.launch(spec, directory.path).detach();
+        Cluster.launchCluster(spec, directory.path).detachCluster();
         System.out.println(serverCount + " servers are up; see " + directory.path.resolve("cluster.json"));
     }
 

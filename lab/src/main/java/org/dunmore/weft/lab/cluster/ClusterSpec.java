@@ -11,7 +11,7 @@ import org.dunmore.weft.lab.network.NamespaceNetwork;
 import org.dunmore.weft.lab.network.ProxyNetwork;
 
 /**
- * Describes a cluster. Set the fields, then pass it to {@link Cluster#launch}. In a multi-host run every host uses the
+ * Describes a cluster. Set the fields, then pass it to {@link Cluster#launchCluster}. In a multi-host run every host uses the
  * same values except {@link #hostIndex}.
  */
 public final class ClusterSpec {
@@ -59,34 +59,36 @@ public final class ClusterSpec {
     public boolean useProxy;
 
     /** Throws {@link IllegalArgumentException} unless the fields are consistent. */
-    void validate() {
+    void validateFields() {
         int maxServers = useProxy
                 ? ProxyNetwork.MAX_SERVERS
                 : hosts.isEmpty()
                         ? NamespaceNetwork.MAX_SERVERS
                         : countServerHosts() * MultiHostNetwork.MAX_SERVERS_PER_HOST;
-        require(serverCount >= 1 && serverCount <= maxServers, "%d servers, expected 1 to %d", serverCount, maxServers);
-        require(
+        requireField(
+                serverCount >= 1 && serverCount <= maxServers, "%d servers, expected 1 to %d", serverCount, maxServers);
+        requireField(
                 hostIndex >= 0 && hostIndex < Math.max(1, hosts.size()),
                 "host index %d for hosts %s",
                 hostIndex,
                 hosts);
-        require(
+        requireField(
                 links.isEmpty() || (hosts.isEmpty() && !useProxy),
                 "links, which only a single-host run can emulate; leave the link conditions to the network between the hosts");
         Set<Integer> assigned = new HashSet<>();
         sites.forEach((site, indexes) -> indexes.forEach(
-                index -> require(assigned.add(index), "server %d in site '%s' and in another site", index, site)));
+                index -> requireField(assigned.add(index), "server %d in site '%s' and in another site", index, site)));
         Set<Set<String>> linkedPairs = new HashSet<>();
         for (Link link : links) {
             Set<String> pair = Set.of(link.firstSite(), link.secondSite());
-            require(sites.keySet().containsAll(pair), "a link between %s, but only the sites %s", pair, sites.keySet());
-            require(linkedPairs.add(pair), "two links between %s", pair);
+            requireField(
+                    sites.keySet().containsAll(pair), "a link between %s, but only the sites %s", pair, sites.keySet());
+            requireField(linkedPairs.add(pair), "two links between %s", pair);
         }
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static void require(boolean condition, String format, Object... values) {
+    private static void requireField(boolean condition, String format, Object... values) {
         if (!condition) {
             throw new IllegalArgumentException("cluster has " + format.formatted(values));
         }

@@ -10,6 +10,6 @@ public final class Reaper {
 
     public static void main(String[] arguments) throws IOException {
         System.in.transferTo(OutputStream.nullOutputStream());
-        Cluster.attach(Path.of(arguments[0])).close();
+        Cluster.attachCluster(Path.of(arguments[0])).close();
     }
 }

@@ -100,7 +100,9 @@ final class ServerFiles {
             PemFiles.writePrivateKey(serverDirectory.resolve("server.key"), key);
             PemFiles.writeCertificate(
                     serverDirectory.resolve("server.crt"),
-                    authority.issue(endpoint.name(), key.getPublicKey(), 1).encoded());
+                    authority
+                            .issueCertificate(endpoint.name(), key.getPublicKey(), 1)
+                            .encoded());
             TextFiles.createSecret(serverDirectory.resolve("admin.token"), endpoint.adminToken() + "\n");
             TomlMapper.shared().writeValue(getConfigFile(index), buildConfig(index));
         }

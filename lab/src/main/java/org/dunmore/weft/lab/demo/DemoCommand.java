@@ -26,7 +26,7 @@ public final class DemoCommand implements Callable<Integer> {
         spec.useProxy = true;
         Path directory = Files.createTempDirectory("weft-demo-");
         System.out.println("Starting " + spec.serverCount + " servers in " + directory);
-        Cluster cluster = Cluster.launch(spec, directory);
+        Cluster cluster = Cluster.launchCluster(spec, directory);
         Demo demo = new Demo(cluster);
         demo.runSplitAndHeal();
         // Only now, so that a failure leaves the servers' logs.

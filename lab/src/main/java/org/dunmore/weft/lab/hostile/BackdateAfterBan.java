@@ -82,15 +82,15 @@ final class BackdateAfterBan implements Attack {
         RoomState state = context.room.getCurrentState();
         StateEvent levels = state.get(EventTypes.POWER_LEVELS, "");
         state.forEach(member -> {
-            String target = member.stateKey();
-            if (!member.type().equals(EventTypes.MEMBER)
+            String target = member.getStateKey();
+            if (!member.getType().equals(EventTypes.MEMBER)
                     || !Identifiers.isUserOfServer(
                             target, context.identity.certificate().name())) {
                 return;
             }
-            if (member.membership() != Membership.JOIN
-                    && !member.sender().equals(target)
-                    && member.membership() != Membership.INVITE) {
+            if (member.getMembership() != Membership.JOIN
+                    && !member.getSender().equals(target)
+                    && member.getMembership() != Membership.INVITE) {
                 startBranch(target, member);
             } else if (levels != null
                     && context.room
@@ -111,7 +111,7 @@ final class BackdateAfterBan implements Attack {
             own = room.getEvent(own.getParentPositions()[0]);
         }
         userId = target;
-        changePosition = change.position();
+        changePosition = change.getPosition();
         branchEnd = room.rebuildEvent(own);
         nextParents = room.rebuildEvent(room.getEvent(changePosition)).getCitedIds().stream()
                 .limit(Event.MAX_PARENTS)

@@ -252,7 +252,7 @@ public final class HostileProtocol implements Protocol {
         peers.values().forEach(peer -> names.remove(peer.serverName));
         for (String name : names) {
             if (dialedNames.add(name)) {
-                var _ = node.query(name, new byte[0]).whenComplete((_, _) -> dialedNames.remove(name));
+                var _ = node.sendQuery(name, new byte[0]).whenComplete((_, _) -> dialedNames.remove(name));
             }
         }
     }

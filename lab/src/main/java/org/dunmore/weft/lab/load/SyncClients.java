@@ -61,7 +61,7 @@ public final class SyncClients implements AutoCloseable {
     }
 
     /** Sets the delay between a response and the client's next request. It adds to delivery latency. */
-    public void setPollDelayMs(int pollDelayMillis) {
+    public void setPollDelayMillis(int pollDelayMillis) {
         this.pollDelayMillis = pollDelayMillis;
     }
 

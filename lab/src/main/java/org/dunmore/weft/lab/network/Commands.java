@@ -32,7 +32,7 @@ public final class Commands {
 
     /** Returns the command that runs {@code mainClass} with this JVM's libraries, out of reach of terminal signals. */
     public static List<String> buildJavaCommand(Class<?> mainClass, String... arguments) {
-        return concatenate(
+        return concatenateArguments(
                 List.of(
                         "setsid",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -46,7 +46,7 @@ public final class Commands {
                 List.of(arguments));
     }
 
-    public static List<String> concatenate(List<String> prefix, List<String> suffix) {
+    public static List<String> concatenateArguments(List<String> prefix, List<String> suffix) {
         return Stream.concat(prefix.stream(), suffix.stream()).toList();
     }
 }

@@ -21,7 +21,7 @@ record FirewallTable(List<String> commandPrefix, String name) {
     private static final Pattern SERVER_COUNTER = Pattern.compile("server_(\\d+) \\{\\s*packets \\d+ bytes (\\d+)");
 
     /** Defines base chains, among them an {@code input} chain. */
-    void create(Set<Integer> serverIndexes, String chains) throws IOException {
+    void createTable(Set<Integer> serverIndexes, String chains) throws IOException {
         String counters = serverIndexes.stream()
                 .map(index -> "counter server_" + index + " {}\n")
                 .collect(Collectors.joining());
@@ -74,11 +74,11 @@ record FirewallTable(List<String> commandPrefix, String name) {
     }
 
     /** Deletes the table if it exists. */
-    void delete() throws IOException {
+    void deleteTable() throws IOException {
         runScript("add table ip %1$s\ndelete table ip %1$s\n".formatted(name));
     }
 
     private String runScript(String script) throws IOException {
-        return Commands.runCommand(Commands.concatenate(commandPrefix, List.of("nft", "-f", "-")), script);
+        return Commands.runCommand(Commands.concatenateArguments(commandPrefix, List.of("nft", "-f", "-")), script);
     }
 }

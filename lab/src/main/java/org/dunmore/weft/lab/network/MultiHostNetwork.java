@@ -59,13 +59,13 @@ public final class MultiHostNetwork implements Network {
 
     /** Creates the table. It replaces one that a run left behind when its host lost every process at once. */
     @Override
-    public void configure() throws IOException {
+    public void configureNetwork() throws IOException {
         Set<Integer> indexes = IntStream.range(0, hostIndexes.length)
                 .filter(index -> hostIndexes[index] == hostIndex)
                 .boxed()
                 .collect(Collectors.toSet());
-        table.delete();
-        table.create(indexes, INPUT_CHAIN + (indexes.isEmpty() ? "" : buildServerChains(indexes)));
+        table.deleteTable();
+        table.createTable(indexes, INPUT_CHAIN + (indexes.isEmpty() ? "" : buildServerChains(indexes)));
         setRules(List.of(), List.of());
     }
 
@@ -167,7 +167,7 @@ public final class MultiHostNetwork implements Network {
     }
 
     @Override
-    public void destroy() throws IOException {
-        table.delete();
+    public void destroyNetwork() throws IOException {
+        table.deleteTable();
     }
 }

@@ -2,7 +2,7 @@ package org.dunmore.weft.lab.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.dunmore.weft.lab.network.Commands.concatenate;
+import static org.dunmore.weft.lab.network.Commands.concatenateArguments;
 import static org.dunmore.weft.lab.network.Commands.runCommand;
 
 import java.io.IOException;
@@ -76,7 +76,7 @@ public final class NamespaceNetwork implements Network {
 
     /** Sets up addresses, routes and the firewall, and starts the link emulator if there are links. */
     @Override
-    public void configure() throws IOException {
+    public void configureNetwork() throws IOException {
         if (sites.size() > MAX_SITES) {
             throw new IllegalArgumentException("cluster has " + sites.size() + " sites, the limit is " + MAX_SITES);
         }
@@ -84,7 +84,7 @@ public final class NamespaceNetwork implements Network {
         configureVeth(getEnterCommand(), "client", getVethAddress(2), getVethAddress(1));
         runIpBatch(getEnterCommand(), "link set lo up");
         Set<Integer> indexes = IntStream.range(0, serverCount).boxed().collect(Collectors.toSet());
-        table.create(indexes, """
+        table.createTable(indexes, """
                 chain input { type filter hook input priority 0; }
                 chain output { type filter hook output priority 0; }
                 chain received { type filter hook input priority 1; counter name ip daddr %1$s; }
@@ -98,7 +98,9 @@ public final class NamespaceNetwork implements Network {
 
     private static void configureVeth(List<String> prefix, String device, String address, String peer)
             throws IOException {
-        runCommand(concatenate(prefix, List.of("sysctl", "-w", "net.ipv4.conf." + device + ".route_localnet=1")), "");
+        runCommand(
+                concatenateArguments(prefix, List.of("sysctl", "-w", "net.ipv4.conf." + device + ".route_localnet=1")),
+                "");
         // The route must be in the local table to take precedence over that table's 127.0.0.0/8.
         runIpBatch(prefix, """
                 link set %1$s mtu 65535 up
@@ -135,7 +137,7 @@ public final class NamespaceNetwork implements Network {
                 device + ".accept_local=1",
                 device + ".rp_filter=0",
                 "net.ipv4.conf.all.rp_filter=0"));
-        Process emulator = new ProcessBuilder(concatenate(
+        Process emulator = new ProcessBuilder(concatenateArguments(
                         getEnterCommand(),
                         Commands.buildJavaCommand(LinkEmulator.class, arguments.toArray(String[]::new))))
                 .redirectErrorStream(true)
@@ -212,7 +214,7 @@ public final class NamespaceNetwork implements Network {
     }
 
     @Override
-    public void destroy() throws IOException {
+    public void destroyNetwork() throws IOException {
         if (!Files.exists(getNamespaceFile())) {
             return;
         }
@@ -236,10 +238,10 @@ public final class NamespaceNetwork implements Network {
     }
 
     private void runInside(List<String> command) throws IOException {
-        runCommand(concatenate(getEnterCommand(), command), "");
+        runCommand(concatenateArguments(getEnterCommand(), command), "");
     }
 
     static void runIpBatch(List<String> prefix, String script) throws IOException {
-        runCommand(concatenate(prefix, List.of("ip", "-batch", "-")), script + "\n");
+        runCommand(concatenateArguments(prefix, List.of("ip", "-batch", "-")), script + "\n");
     }
 }

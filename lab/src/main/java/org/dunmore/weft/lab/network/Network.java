@@ -7,7 +7,7 @@ import java.util.Map;
 /** Gives servers their addresses, and drops or counts the federation traffic between them. */
 public interface Network {
     /** Sets the network up. Call it once, before any server starts. */
-    void configure() throws IOException;
+    void configureNetwork() throws IOException;
 
     ServerAddresses getAddresses(int serverIndex);
 
@@ -29,5 +29,5 @@ public interface Network {
     String describeMethod();
 
     /** Removes everything that creating this network added to the host. */
-    void destroy() throws IOException;
+    void destroyNetwork() throws IOException;
 }

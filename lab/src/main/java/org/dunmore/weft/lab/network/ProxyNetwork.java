@@ -44,7 +44,7 @@ public final class ProxyNetwork implements Network {
     }
 
     @Override
-    public void configure() throws IOException {
+    public void configureNetwork() throws IOException {
         for (int index = 0; index < serverCount; index++) {
             int destination = index;
             ServerSocket listener = index == 0 ? firstListener : openListener(index);
@@ -161,7 +161,7 @@ public final class ProxyNetwork implements Network {
     }
 
     @Override
-    public void destroy() {
+    public void destroyNetwork() {
         threads.shutdownNow();
     }
 }

@@ -164,7 +164,7 @@ final class RunCommand implements Callable<Integer> {
                 }
                 long startMicros = group.awaitBarrier();
                 ObjectNode report;
-                try (Cluster cluster = Cluster.launch(spec, directory.resolve("cluster"));
+                try (Cluster cluster = Cluster.launchCluster(spec, directory.resolve("cluster"));
                         Accounts accounts =
                                 new Accounts(scenario.population(), cluster.getServers(), spec.listLocalIndexes());
                         AdminClient admin = new AdminClient()) {

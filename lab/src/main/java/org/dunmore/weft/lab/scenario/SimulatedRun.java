@@ -160,7 +160,7 @@ final class SimulatedRun {
     }
 
     private void executeStep(Step step) {
-        simulation.trace(step::toString);
+        simulation.writeTrace(step::toString);
         switch (step) {
             case Step.Load load -> {
                 loadRunning = load.rate() > 0;
@@ -171,12 +171,12 @@ final class SimulatedRun {
             case Step.Cut cut -> applyCut(cut);
             case Step.Block block ->
                 block.pairs().forEach(pair -> {
-                    network.cut(selectServers(pair.getFirst()), selectServers(pair.getLast()));
+                    network.cutGroups(selectServers(pair.getFirst()), selectServers(pair.getLast()));
                     traffic.changeTopology(traffic.getTopology().withBlock(pair.getFirst(), pair.getLast()));
                 });
             case Step.Heal _ -> {
                 simulation.runFor(simulation.getRandom().nextInt(1000));
-                network.heal();
+                network.healNetwork();
                 changeTopology(traffic.getTopology().withoutDrops());
             }
             case Step.Fill fill -> {
@@ -221,12 +221,12 @@ final class SimulatedRun {
                 cutGroups.stream().map(this::selectServers).toList();
         oldGroups.forEach(first -> oldGroups.stream()
                 .filter(second -> !second.equals(first))
-                .forEach(second -> network.heal(first, second)));
+                .forEach(second -> network.healNetwork(first, second)));
         for (int second = 1; second < groups.size(); second++) {
             for (int first = 0; first < second; first++) {
-                network.block(groups.get(first), groups.get(second));
+                network.blockPair(groups.get(first), groups.get(second));
                 if (!cut.oneWay()) {
-                    network.block(groups.get(second), groups.get(first));
+                    network.blockPair(groups.get(second), groups.get(first));
                 }
             }
         }
@@ -366,7 +366,7 @@ final class SimulatedRun {
                 default -> Step.Action.PAUSE;
             };
             await.put("interrupted", server + " after " + (simulation.getNowMillis() - clockStartMillis) + " ms");
-            simulation.trace(() -> action + " " + server);
+            simulation.writeTrace(() -> action + " " + server);
             applyFault(action, Set.of(server.getIndex()));
         });
     }

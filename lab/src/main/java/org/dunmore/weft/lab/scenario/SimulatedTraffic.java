@@ -108,18 +108,19 @@ final class SimulatedTraffic {
 
     void createRooms() {
         for (Population.Room room : population.rooms()) {
-            roomIds.add(simulation.await(simulation.getUser(room.creator()).createRoom("public")));
+            roomIds.add(
+                    simulation.awaitResult(simulation.getUser(room.creator()).createRoom("public")));
         }
         List<CompletableFuture<EventId>> joins = new ArrayList<>();
         for (Population.Room room : population.rooms()) {
             for (int server : room.servers()) {
-                Supplier<CompletableFuture<EventId>> join =
-                        () -> simulation.getUser(server).join(getRoomId(room), simulation.getServer(room.creator()));
+                Supplier<CompletableFuture<EventId>> join = () ->
+                        simulation.getUser(server).joinRoom(getRoomId(room), simulation.getServer(room.creator()));
                 // A client repeats a join that a replaced connection has interrupted.
                 joins.add(join.get().exceptionallyCompose(_ -> join.get()));
             }
         }
-        joins.forEach(simulation::await);
+        joins.forEach(simulation::awaitResult);
         awaitEqualTips(SETUP_TIMEOUT_MILLIS);
     }
 
@@ -178,7 +179,7 @@ final class SimulatedTraffic {
             int server = drawSender(room);
             if (fill.servers().contains(server) && canSend(server)) {
                 int count = Math.min(FILL_RUN_LENGTH, messageCount - sentCount);
-                simulation.await(sendMessages(room, server, count));
+                simulation.awaitResult(sendMessages(room, server, count));
                 simulation.runFor(Math.round(count * 1000 / fill.rate()));
                 sentCount += count;
             }
@@ -186,7 +187,7 @@ final class SimulatedTraffic {
     }
 
     private void scheduleLiveEvent(double rate, int generation) {
-        simulation.schedule(Math.round(simulation.getRandom().nextExponential() * 1000 / rate), () -> {
+        simulation.scheduleAction(Math.round(simulation.getRandom().nextExponential() * 1000 / rate), () -> {
             if (generation == loadGeneration) {
                 sendLiveEvent();
                 scheduleLiveEvent(rate, generation);

@@ -31,11 +31,11 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs a scenario's steps. Every host runs every step, for its own servers, and a barrier follows each. */
 final class StepExecutor {
-    private static final int STOP_ATTACKS_DELAY_MS = 500;
-    private static final int MAX_HEAL_JITTER_MS = 1000;
+    private static final int STOP_ATTACKS_DELAY_MILLIS = 500;
+    private static final int MAX_HEAL_JITTER_MILLIS = 1000;
 
     /** Without load no latency is measured, so clients read a fill in batches instead of one request a message. */
-    private static final int FILL_POLL_DELAY_MS = 50;
+    private static final int FILL_POLL_DELAY_MILLIS = 50;
 
     /** The clients of a run. */
     record Clients(
@@ -155,7 +155,7 @@ final class StepExecutor {
     private void stopAttacks() throws IOException {
         writeAttackFile("stop-attacks", "");
         if (!context.scenario().population().hostileServers().isEmpty()) {
-            clock.sleepMillis(STOP_ATTACKS_DELAY_MS);
+            clock.sleepMillis(STOP_ATTACKS_DELAY_MILLIS);
         }
     }
 
@@ -211,7 +211,7 @@ final class StepExecutor {
 
     private void healNetwork() throws IOException {
         if (context.hosts().isFirstHost()) {
-            clock.sleepMillis(ThreadLocalRandom.current().nextInt(MAX_HEAL_JITTER_MS));
+            clock.sleepMillis(ThreadLocalRandom.current().nextInt(MAX_HEAL_JITTER_MILLIS));
         }
         endContact();
         isCountingCutBytes = true;
@@ -234,14 +234,14 @@ final class StepExecutor {
     private void startFill(Step.Fill fill) {
         Set<Integer> servers =
                 fill.servers().stream().filter(topology::isRunning).collect(Collectors.toSet());
-        clients.syncClients.setPollDelayMs(clients.traffic.isLoadRunning() ? 0 : FILL_POLL_DELAY_MS);
+        clients.syncClients.setPollDelayMillis(clients.traffic.isLoadRunning() ? 0 : FILL_POLL_DELAY_MILLIS);
         fillWaiters.add(clients.traffic.startFill(fill.roomClass(), servers, fill.messageCount(), fill.rate()));
     }
 
     private void awaitFills() {
         fillWaiters.forEach(Runnable::run);
         fillWaiters.clear();
-        clients.syncClients.setPollDelayMs(0);
+        clients.syncClients.setPollDelayMillis(0);
     }
 
     private void applyFault(Step.ServerFault fault) throws IOException {

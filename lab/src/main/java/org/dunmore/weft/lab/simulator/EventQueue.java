@@ -29,7 +29,7 @@ final class EventQueue {
         return scheduledCount - entries.size();
     }
 
-    void schedule(long delayMicros, Runnable action) {
+    void scheduleAction(long delayMicros, Runnable action) {
         entries.add(new Entry(nowMicros + delayMicros, scheduledCount++, action));
     }
 

@@ -20,7 +20,7 @@ public final class Identities {
     static ServerIdentity getIdentity(String name, int generation) {
         return IDENTITIES.computeIfAbsent(name + "/" + generation, label -> {
             SigningKey key = deriveKey(label);
-            return new ServerIdentity(AUTHORITY.issue(name, key.getPublicKey(), generation), key);
+            return new ServerIdentity(AUTHORITY.issueCertificate(name, key.getPublicKey(), generation), key);
         });
     }
 

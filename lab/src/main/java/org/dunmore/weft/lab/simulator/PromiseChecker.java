@@ -50,21 +50,22 @@ final class PromiseChecker {
         }
     }
 
-    private record Story(SimulatedServer server, byte[] stateDigest, byte[] historyDigest) {}
+    private record ReplicaDigests(SimulatedServer server, byte[] stateDigest, byte[] historyDigest) {}
 
     boolean checksEvents = true;
 
     private final Map<String, SimulatedServer> serversByName = new HashMap<>();
     private final Map<SimulatedServer, List<Confirmation>> confirmations = new HashMap<>();
     private final Map<EventId, KnownEvent> knownEvents = new HashMap<>();
-    private final Map<List<EventId>, Story> storiesByTips = new HashMap<>();
+    private final Map<List<EventId>, ReplicaDigests> digestsByTips = new HashMap<>();
 
     /** Checks what {@code process} starts with, and from then on every event that it stores. */
     void watchProcess(ServerProcess process) {
         SimulatedServer server = process.getServer();
         serversByName.put(server.getName(), server);
         for (Confirmation confirmation : confirmations.getOrDefault(server, List.of())) {
-            require(server.hasEvent(confirmation.roomId, confirmation.eventId), "P1: %s lost %s", server, confirmation);
+            requirePromise(
+                    server.hasEvent(confirmation.roomId, confirmation.eventId), "P1: %s lost %s", server, confirmation);
         }
         if (!checksEvents) {
             return;
@@ -89,21 +90,22 @@ final class PromiseChecker {
     }
 
     /** P6: servers with the same tips have the same state, and show the same events in the same order. */
-    void checkStory(ServerProcess process, Room room) {
+    void checkConsistency(ServerProcess process, Room room) {
         SimulatedServer server = process.getServer();
         if (!server.isHonest()) {
             return;
         }
         checkTips(server, room);
-        Story story = new Story(server, room.getCurrentState().computeDigest(), computeHistoryDigest(process, room));
-        Story first = storiesByTips.computeIfAbsent(room.getTipIds(), _ -> story);
-        require(
-                Arrays.equals(story.stateDigest, first.stateDigest),
+        ReplicaDigests digests =
+                new ReplicaDigests(server, room.getCurrentState().computeDigest(), computeHistoryDigest(process, room));
+        ReplicaDigests first = digestsByTips.computeIfAbsent(room.getTipIds(), _ -> digests);
+        requirePromise(
+                Arrays.equals(digests.stateDigest, first.stateDigest),
                 "P6: %s and %s differ in state",
                 server,
                 first.server);
-        require(
-                Arrays.equals(story.historyDigest, first.historyDigest),
+        requirePromise(
+                Arrays.equals(digests.historyDigest, first.historyDigest),
                 "P6: %s and %s differ in history",
                 server,
                 first.server);
@@ -132,17 +134,18 @@ final class PromiseChecker {
     private void checkEvent(ServerProcess process, Room room, StoredEvent event) {
         SimulatedServer server = process.getServer();
         EventId id = event.getId();
-        require(
+        requirePromise(
                 IntStream.of(event.getParentPositions()).allMatch(position -> position < event.getPosition()),
                 "P2: %s stored %s before a parent",
                 server,
                 id);
-        require(
+        requirePromise(
                 room.rebuildEvent(event).id().equals(id),
                 "P2: %s stored other content or parents under %s",
                 server,
                 id);
-        require(room.findPosition(id) == event.getPosition(), "P5: %s stored %s twice, or cannot find it", server, id);
+        requirePromise(
+                room.findPosition(id) == event.getPosition(), "P5: %s stored %s twice, or cannot find it", server, id);
         byte[] stateDigest =
                 event.isState() ? room.getState(event.getFrontierBefore()).computeDigest() : new byte[0];
         KnownEvent known = knownEvents.get(id);
@@ -152,13 +155,13 @@ final class PromiseChecker {
             return;
         }
         SimulatedServer firstServer = known.firstHolder.getServer();
-        require(
+        requirePromise(
                 known.accepted == event.isAccepted(),
                 "P6: %s and %s differ in the verdict on %s",
                 server,
                 firstServer,
                 id);
-        require(
+        requirePromise(
                 Arrays.equals(known.stateDigest, stateDigest),
                 "P6: %s and %s differ in the state before %s",
                 server,
@@ -167,7 +170,7 @@ final class PromiseChecker {
         known.hasHonestReplica |= server.isHonest() && !server.equals(firstServer);
         if (!server.equals(firstServer) && !known.replicated) {
             known.replicated = true;
-            require(
+            requirePromise(
                     !firstServer.isHonest()
                             || !firstServer.equals(getOriginServer(room, event))
                             || known.reloaded
@@ -180,16 +183,17 @@ final class PromiseChecker {
 
     private void checkFirstSight(SimulatedServer server, Room room, StoredEvent event) {
         SimulatedServer origin = getOriginServer(room, event);
-        require(
+        requirePromise(
                 event.isMerge() || event.getBody().sender().endsWith(":" + origin.getName()),
                 "P5: %s stored %s, whose sender is not a user of %s",
                 server,
                 event.getId(),
                 origin);
         if (origin.isHonest()) {
-            require(origin.equals(server), "P5: %s stored %s, which %s never wrote", server, event.getId(), origin);
-            require(event.isAccepted(), "P2: %s wrote the unauthorized event %s", server, event.getId());
-            require(
+            requirePromise(
+                    origin.equals(server), "P5: %s stored %s, which %s never wrote", server, event.getId(), origin);
+            requirePromise(event.isAccepted(), "P2: %s wrote the unauthorized event %s", server, event.getId());
+            requirePromise(
                     event.isMerge() || room.getTipIds().size() == 1 || isFullFirstMemberEvent(event),
                     "P2: %s wrote %s without citing every tip",
                     server,
@@ -215,11 +219,11 @@ final class PromiseChecker {
                 position < room.getLength();
                 position = cited.nextClearBit(position + 1)) {
             StoredEvent tip = room.getEvent(position);
-            require(tip.getSignature() != null, "P2: %s holds the unsigned tip %s", server, tip.getId());
+            requirePromise(tip.getSignature() != null, "P2: %s holds the unsigned tip %s", server, tip.getId());
             tipIds.add(tip.getId());
         }
         Collections.sort(tipIds);
-        require(
+        requirePromise(
                 tipIds.equals(room.getTipIds()),
                 "P4: %s reports tips %s, expected %s",
                 server,
@@ -239,7 +243,7 @@ final class PromiseChecker {
                 .readPositions(HistoryOrder.NO_ANCHOR, false, 0, room.getLength(), room.getLength())
                 .toIntArray()) {
             StoredEvent event = room.getEvent(position);
-            require(
+            requirePromise(
                     IntStream.of(event.getParentPositions()).allMatch(served::get),
                     "P2: %s serves %s before a parent",
                     process.getServer(),
@@ -251,19 +255,20 @@ final class PromiseChecker {
                 checkHiddenEvent(room, event);
             }
         }
-        require(served.cardinality() == room.getLength(), "P6: the history of %s omits events", process.getServer());
+        requirePromise(
+                served.cardinality() == room.getLength(), "P6: the history of %s omits events", process.getServer());
         return Sha256.hash(history.toByteArray());
     }
 
     /** P3: only a moderator's own seal hides an event of an honest server. The workload seals no servers. */
     private void checkHiddenEvent(Room room, StoredEvent event) {
         StateEvent seal = room.getCurrentState().get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
-        require(
+        requirePromise(
                 !getOriginServer(room, event).isHonest()
                         || event.getBody().type().equals(EventTypes.REDACTION)
                         || (seal != null
-                                && !Contents.parseContent(
-                                                room.getEvent(seal.position()).getBody())
+                                && !Contents.parseContent(room.getEvent(seal.getPosition())
+                                                .getBody())
                                         .has("automatic")),
                 "P3: the honest event %s is hidden without a moderator's seal",
                 event.getId());
@@ -275,7 +280,7 @@ final class PromiseChecker {
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static void require(boolean condition, String format, Object... arguments) {
+    private static void requirePromise(boolean condition, String format, Object... arguments) {
         if (!condition) {
             throw new AssertionError(String.format(format, arguments));
         }

@@ -41,7 +41,7 @@ final class RandomAttack {
             boolean forks = behavior == Behavior.FORK_FLOOD || behavior == Behavior.STATE_FORK_FLOOD;
             SimulatedServer signer = forks ? hostileServers.getLast() : server;
             behaviors.put(server, behavior);
-            simulation.trace(() -> server + " is hostile: " + behavior + " with the key of " + signer);
+            simulation.writeTrace(() -> server + " is hostile: " + behavior + " with the key of " + signer);
             server.setProtocolWrapper(process -> new HostileProtocol(
                     behavior,
                     process.getNode(),
@@ -56,15 +56,15 @@ final class RandomAttack {
     void scheduleAttacks(RoomId roomId, int durationMillis) {
         behaviors.forEach((server, behavior) -> {
             int startMillis = random.nextInt(durationMillis);
-            simulation.schedule(startMillis, () -> {
-                simulation.trace(() -> server + " starts its attack");
+            simulation.scheduleAction(startMillis, () -> {
+                simulation.writeTrace(() -> server + " starts its attack");
                 attackedRoomIds.put(server, roomId);
             });
             if (WRITING_BEHAVIORS.contains(behavior) || FLOODING_BEHAVIORS.contains(behavior)) {
                 int floodMillis =
                         random.nextInt(behavior == Behavior.BACKDATE_AFTER_BAN ? durationMillis : MAX_FLOOD_MILLIS);
-                simulation.schedule(Math.min(durationMillis, startMillis + floodMillis), () -> {
-                    simulation.trace(() -> server + " stops its attack");
+                simulation.scheduleAction(Math.min(durationMillis, startMillis + floodMillis), () -> {
+                    simulation.writeTrace(() -> server + " stops its attack");
                     attackedRoomIds.remove(server);
                 });
             }

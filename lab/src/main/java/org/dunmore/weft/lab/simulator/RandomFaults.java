@@ -67,7 +67,7 @@ final class RandomFaults {
             return;
         }
         faultCount++;
-        simulation.trace(() -> "fault " + fault + " " + server + " " + other);
+        simulation.writeTrace(() -> "fault " + fault + " " + server + " " + other);
         switch (fault) {
             case SPLIT -> {
                 Map<Boolean, List<SimulatedServer>> sides =
@@ -76,9 +76,11 @@ final class RandomFaults {
             }
             case CUT_PAIR -> cutGroups(List.of(server), List.of(other));
             case BLOCK_ONE_WAY -> {
-                network.block(List.of(server), List.of(other));
+                network.blockPair(List.of(server), List.of(other));
                 scheduleRepair(
-                        "heal " + server + " " + other, true, () -> network.heal(List.of(server), List.of(other)));
+                        "heal " + server + " " + other,
+                        true,
+                        () -> network.healNetwork(List.of(server), List.of(other)));
             }
             case RESET -> server.getProcess().resetConnections(other);
             case KILL -> restartServer(server, () -> {});
@@ -114,7 +116,7 @@ final class RandomFaults {
     void restartSomeServers() {
         for (SimulatedServer server : simulation.getServers()) {
             if (random.nextBoolean()) {
-                simulation.trace(() -> "restart " + server);
+                simulation.writeTrace(() -> "restart " + server);
                 server.kill();
                 server.start();
             }
@@ -141,9 +143,9 @@ final class RandomFaults {
     }
 
     private void cutGroups(List<SimulatedServer> first, List<SimulatedServer> second) {
-        simulation.trace(() -> "cut " + first + " " + second);
-        network.cut(first, second);
-        scheduleRepair("heal " + first + " " + second, true, () -> network.heal(first, second));
+        simulation.writeTrace(() -> "cut " + first + " " + second);
+        network.cutGroups(first, second);
+        scheduleRepair("heal " + first + " " + second, true, () -> network.healNetwork(first, second));
     }
 
     private void restartServer(SimulatedServer server, Runnable change) {
@@ -155,7 +157,7 @@ final class RandomFaults {
     private void scheduleRepair(String description, boolean deferrable, Runnable action) {
         Repair repair = new Repair(faultCount, description, deferrable, action);
         pendingRepairs.add(repair);
-        simulation.schedule(random.nextInt(MAX_DURATION_MILLIS) >> random.nextInt(4), () -> {
+        simulation.scheduleAction(random.nextInt(MAX_DURATION_MILLIS) >> random.nextInt(4), () -> {
             if (!stopped) {
                 runRepair(repair);
             }
@@ -164,7 +166,7 @@ final class RandomFaults {
 
     private void runRepair(Repair repair) {
         pendingRepairs.remove(repair);
-        simulation.trace(() -> repair.description);
+        simulation.writeTrace(() -> repair.description);
         repair.action.run();
     }
 

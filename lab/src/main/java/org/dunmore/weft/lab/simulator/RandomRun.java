@@ -39,7 +39,7 @@ final class RandomRun {
     }
 
     /** Runs the seed. Throws {@link AssertionError} for a broken promise, and whatever a node throws. */
-    Summary run() {
+    Summary runSeed() {
         RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
         RandomFaults faults = new RandomFaults(simulation);
         RandomAttack attack = new RandomAttack(simulation);
@@ -55,7 +55,7 @@ final class RandomRun {
         int durationMillis = random.nextInt(5000, 50_000);
         scheduleRandomly(random.nextInt(10, 100), durationMillis, workload::runAction);
         scheduleRandomly(random.nextInt(1, 14), durationMillis, faults::injectFault);
-        scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomStory);
+        scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomConsistency);
         attack.scheduleAttacks(firstRoomId, durationMillis);
         simulation.runFor(durationMillis);
 
@@ -83,18 +83,18 @@ final class RandomRun {
 
     private void repeatCheck(Runnable check) {
         check.run();
-        simulation.schedule(CHECK_INTERVAL_MILLIS, () -> repeatCheck(check));
+        simulation.scheduleAction(CHECK_INTERVAL_MILLIS, () -> repeatCheck(check));
     }
 
     private void scheduleRandomly(int count, int durationMillis, Runnable action) {
         for (int index = 0; index < count; index++) {
-            simulation.schedule(random.nextInt(durationMillis), action);
+            simulation.scheduleAction(random.nextInt(durationMillis), action);
         }
     }
 
     /** The 60 seconds run from now, or from the confirmation of a request that was still in progress. */
     private void awaitConvergence(RandomWorkload workload) {
-        simulation.trace(() -> "awaiting convergence");
+        simulation.writeTrace(() -> "awaiting convergence");
         long startMillis = simulation.getNowMillis();
         long violationMillis = startMillis;
         while (simulation.getNowMillis() - violationMillis < STABLE_MILLIS) {
@@ -113,7 +113,7 @@ final class RandomRun {
         simulation.getServers().forEach(this::checkStories);
     }
 
-    private void checkRandomStory() {
+    private void checkRandomConsistency() {
         checkStories(simulation.getServer(random.nextInt(simulation.getServers().size())));
     }
 
@@ -123,7 +123,7 @@ final class RandomRun {
             process.runTask(() -> server.getNode()
                     .getRooms()
                     .getRooms()
-                    .forEach(room -> simulation.checker.checkStory(process, room)));
+                    .forEach(room -> simulation.checker.checkConsistency(process, room)));
         }
     }
 }

@@ -44,7 +44,7 @@ final class RandomTopology {
                 server.setSeeds(List.of(publicServer));
             }
             server.setSyncMillis(random.nextInt(4) == 0 ? random.nextInt(20, 300) : 2);
-            simulation.trace(() -> server + ": site " + siteIndex + ", labeled=" + labeled + ", NAT=" + behindNat
+            simulation.writeTrace(() -> server + ": site " + siteIndex + ", labeled=" + labeled + ", NAT=" + behindNat
                     + ", metered=" + metered);
         }
         long minBitsPerSecond = Long.MAX_VALUE;
@@ -55,7 +55,7 @@ final class RandomTopology {
                 simulation
                         .getNetwork()
                         .addLink(first, second, type.bitsPerSecond, type.roundTripMillis, type.lossProbability);
-                simulation.trace(() -> "link " + first + " " + second + " " + type);
+                simulation.writeTrace(() -> "link " + first + " " + second + " " + type);
                 minBitsPerSecond = Math.min(minBitsPerSecond, type.bitsPerSecond);
             }
         }

@@ -95,11 +95,11 @@ final class RandomWorkload {
     /** Creates the first rooms, joins most users to them, and returns the first. */
     RoomId createRooms() {
         for (int count = random.nextInt(1, 3); count > 0; count--) {
-            SimulatedUser creator = choose(
+            SimulatedUser creator = chooseElement(
                     users.stream().filter(user -> user.server().isHonest()).toList());
-            RoomId roomId = simulation.await(creator.createRoom("public"));
+            RoomId roomId = simulation.awaitResult(creator.createRoom("public"));
             roomIds.add(roomId);
-            simulation.trace(() -> creator + " created room " + roomIds.indexOf(roomId) + " " + roomId);
+            simulation.writeTrace(() -> creator + " created room " + roomIds.indexOf(roomId) + " " + roomId);
             submitRequest(
                     creator,
                     creator.server(),
@@ -108,7 +108,8 @@ final class RandomWorkload {
                     () -> creator.setPowerLevels(roomId, drawPowerLevels(creator)));
             for (SimulatedUser user : users) {
                 if (random.nextInt(4) > 0) {
-                    submitRequest(user, creator.server(), roomId, "JOIN", () -> user.join(roomId, creator.server()));
+                    submitRequest(
+                            user, creator.server(), roomId, "JOIN", () -> user.joinRoom(roomId, creator.server()));
                 }
             }
         }
@@ -116,10 +117,10 @@ final class RandomWorkload {
     }
 
     void runAction() {
-        SimulatedUser user = choose(users);
-        SimulatedUser target = choose(users);
-        RoomId roomId = choose(roomIds);
-        Action action = choose(weightedActions);
+        SimulatedUser user = chooseElement(users);
+        SimulatedUser target = chooseElement(users);
+        RoomId roomId = chooseElement(roomIds);
+        Action action = chooseElement(weightedActions);
         if (!user.server().isRunning()) {
             return;
         }
@@ -146,9 +147,9 @@ final class RandomWorkload {
                                         StateChange.USER_SEAL_PREFIX + target.id(),
                                         "{\"sealed\":" + random.nextBoolean() + "}")));
                     case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
-                    case JOIN -> user.join(roomId, target.server());
+                    case JOIN -> user.joinRoom(roomId, target.server());
                     case INVITE -> user.setMembership(roomId, target, "invite");
-                    case LEAVE -> user.leave(roomId);
+                    case LEAVE -> user.leaveRoom(roomId);
                     case KICK -> user.setMembership(roomId, target, "leave");
                     case BAN -> user.setMembership(roomId, target, "ban");
                     case SET_POWER -> changePower(user, roomId, target);
@@ -209,7 +210,7 @@ final class RandomWorkload {
             String action,
             Supplier<CompletableFuture<?>> call) {
         String description = user + " in room " + roomIds.indexOf(roomId) + ": " + action;
-        simulation.trace(() -> description);
+        simulation.writeTrace(() -> description);
         requests.add(new Request(
                 user.server().getProcess(),
                 source,
@@ -217,7 +218,8 @@ final class RandomWorkload {
                 action.startsWith(Action.JOIN.name()),
                 call.get().whenComplete((result, failure) -> {
                     lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
-                    simulation.trace(() -> description + " -> " + (failure == null ? result : failure.getMessage()));
+                    simulation.writeTrace(
+                            () -> description + " -> " + (failure == null ? result : failure.getMessage()));
                 }),
                 description));
     }
@@ -235,7 +237,7 @@ final class RandomWorkload {
                         > (process.hasStartedWith(roomId) ? RECOVERY_MILLIS : ROOM_RECOVERY_MILLIS)) {
             int pauseCount = process.getPauseCount();
             boolean paused = process.isPaused();
-            simulation.schedule(CONFIRMATION_TIMEOUT_MILLIS, () -> {
+            simulation.scheduleAction(CONFIRMATION_TIMEOUT_MILLIS, () -> {
                 if (!response.isDone() && !paused && !process.isStopped() && process.getPauseCount() == pauseCount) {
                     throw new AssertionError("P3: a message of " + user + " was not confirmed in "
                             + CONFIRMATION_TIMEOUT_MILLIS + " ms");
@@ -270,7 +272,7 @@ final class RandomWorkload {
             return user.sendMessage(roomId);
         }
         ObjectNode content = requireNonNull(
-                Json.parseObject(room.getEvent(current.position()).getBody().content()));
+                Json.parseObject(room.getEvent(current.getPosition()).getBody().content()));
         content.withObjectProperty("users").put(target.id(), 25 * random.nextInt(-1, 5));
         return sendState(user, roomId, EventTypes.POWER_LEVELS, content.toString());
     }
@@ -294,7 +296,7 @@ final class RandomWorkload {
         return room != null && room.getCurrentState().getMembership(user.id()) == Membership.JOIN;
     }
 
-    private <T> T choose(List<T> options) {
+    private <T> T chooseElement(List<T> options) {
         return options.get(random.nextInt(options.size()));
     }
 }

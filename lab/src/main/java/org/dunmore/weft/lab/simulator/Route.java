@@ -26,21 +26,21 @@ final class Route {
     }
 
     /** Sends {@code bytes} of IP packets. Runs {@code onLost} instead of {@code onArrived} if they are dropped. */
-    void transmit(int bytes, Runnable onArrived, Runnable onLost) {
+    void transmitPacket(int bytes, Runnable onArrived, Runnable onLost) {
         if (blocked) {
             droppedByteCount += bytes;
-            queue.schedule(0, onLost);
+            queue.scheduleAction(0, onLost);
             return;
         }
         if (!link.hasCapacity(queue.getNowMicros(), bytes)) {
             droppedByteCount += bytes;
-            queue.schedule(link.getQueueMicros(queue.getNowMicros()) + link.delayMicros, onLost);
+            queue.scheduleAction(link.getQueueMicros(queue.getNowMicros()) + link.delayMicros, onLost);
             return;
         }
         byteCount += bytes;
         boolean lost = link.lossProbability > 0 && random.nextDouble() < link.lossProbability;
-        queue.schedule(
-                link.enqueue(queue.getNowMicros(), bytes),
+        queue.scheduleAction(
+                link.enqueuePacket(queue.getNowMicros(), bytes),
                 () -> (lost || blocked || !target.isPowered() ? onLost : onArrived).run());
     }
 }

@@ -204,10 +204,10 @@ public final class ServerProcess implements TimeSource {
     }
 
     private void pollSealPolicy(AutoSealPolicy policy) {
-        simulation.schedule(
+        simulation.scheduleAction(
                 SEAL_POLL_MILLIS,
                 () -> executeTask(() -> {
-                    for (AutoSealPolicy.Action action : policy.poll()) {
+                    for (AutoSealPolicy.Action action : policy.pollActions()) {
                         var _ = new SimulatedUser(
                                         simulation, server, action.body().sender())
                                 .sendEvents(action.room().getId(), List.of(action.body()));
@@ -224,7 +224,7 @@ public final class ServerProcess implements TimeSource {
             syncing = true;
             long writeCount = disk.getWriteCount();
             long latencyMicros = server.getSyncMillis() * 1000L;
-            queue.schedule(latencyMicros / 2 + random.nextLong(latencyMicros + 1), () -> {
+            queue.scheduleAction(latencyMicros / 2 + random.nextLong(latencyMicros + 1), () -> {
                 disk.markDurable(writeCount);
                 syncing = false;
                 executeTask(this::advanceSync);
@@ -235,7 +235,7 @@ public final class ServerProcess implements TimeSource {
     private void requestPoll(long delayMicros) {
         if (!pollRequested) {
             pollRequested = true;
-            queue.schedule(delayMicros, () -> executeTask(this::pollProtocol));
+            queue.scheduleAction(delayMicros, () -> executeTask(this::pollProtocol));
         }
     }
 
@@ -254,7 +254,7 @@ public final class ServerProcess implements TimeSource {
             requestPoll(SLICE_MICROS);
         } else if (dueMicros < timerMicros) {
             timerMicros = dueMicros;
-            queue.schedule(delayMillis * 1000, () -> {
+            queue.scheduleAction(delayMillis * 1000, () -> {
                 if (timerMicros == dueMicros) {
                     timerMicros = Long.MAX_VALUE;
                     requestPoll(0);
@@ -265,7 +265,7 @@ public final class ServerProcess implements TimeSource {
 
     private void performEffect(Effect effect, Set<SimulatedConnection> unflushedConnections) {
         switch (effect) {
-            case Effect.Dial(long id, String address) -> dial(id, address);
+            case Effect.Dial(long id, String address) -> dialAddress(id, address);
             case Effect.Secure(long id) -> applyToConnection(id, SimulatedConnection::startTls);
             case Effect.Send(long id, byte[] frame) ->
                 applyToConnection(id, connection -> {
@@ -280,7 +280,7 @@ public final class ServerProcess implements TimeSource {
         }
     }
 
-    private void dial(long id, String address) {
+    private void dialAddress(long id, String address) {
         SimulatedServer target = simulation.getNetwork().findServer(address);
         if (target == null) {
             runTask(() -> protocol.onClosed(id));

@@ -115,7 +115,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private Optional<Throwable> runSeed(long seed, LongFunction<RandomRun> runFactory) {
         try {
-            recordSummary(runFactory.apply(seed).run());
+            recordSummary(runFactory.apply(seed).runSeed());
             return Optional.empty();
         } catch (RuntimeException | Error e) {
             recordFailure(seed, e);
@@ -138,12 +138,12 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private static void traceLogs(Simulation simulation, SimulatedServer server) {
-        server.getNode().getSuspensions().forEach(suspension -> simulation.trace(() -> server + " " + suspension));
+        server.getNode().getSuspensions().forEach(suspension -> simulation.writeTrace(() -> server + " " + suspension));
         for (Room room : server.getNode().getRooms().getRooms()) {
             for (int position = 0; position < room.getLength(); position++) {
                 StoredEvent event = room.getEvent(position);
                 EventBody body = event.getBody();
-                simulation.trace(() -> String.format(
+                simulation.writeTrace(() -> String.format(
                         Locale.ROOT,
                         "%s %.6s [%d] %.6s %s#%d cites %s%s %s %s",
                         server,

@@ -25,7 +25,7 @@ final class SimulatedLink {
     }
 
     /** Queues {@code bytes}, and returns the time until they arrive. */
-    long enqueue(long nowMicros, int bytes) {
+    long enqueuePacket(long nowMicros, int bytes) {
 
         idleMicros = Math.max(idleMicros, nowMicros) + bytes * 8_000_000L / bitsPerSecond;
         return idleMicros - nowMicros + delayMicros;

@@ -43,28 +43,28 @@ public final class SimulatedNetwork {
     }
 
     /** Drops all packets between two groups, in addition to earlier cuts. */
-    public void cut(List<SimulatedServer> first, List<SimulatedServer> second) {
-        block(first, second);
-        block(second, first);
+    public void cutGroups(List<SimulatedServer> first, List<SimulatedServer> second) {
+        blockPair(first, second);
+        blockPair(second, first);
     }
 
     /** Drops all packets between {@code server} and every other server. */
-    public void isolate(SimulatedServer server) {
-        cut(List.of(server), List.copyOf(serversByAddress.values()));
+    public void isolateServer(SimulatedServer server) {
+        cutGroups(List.of(server), List.copyOf(serversByAddress.values()));
     }
 
     /** Drops the packets from {@code sources} to {@code targets}, but not those in the other direction. */
-    public void block(List<SimulatedServer> sources, List<SimulatedServer> targets) {
+    public void blockPair(List<SimulatedServer> sources, List<SimulatedServer> targets) {
         selectRoutes(sources, targets).forEach(route -> route.blocked = true);
     }
 
     /** Ends the cuts between two groups. */
-    public void heal(List<SimulatedServer> first, List<SimulatedServer> second) {
+    public void healNetwork(List<SimulatedServer> first, List<SimulatedServer> second) {
         Stream.concat(selectRoutes(first, second), selectRoutes(second, first)).forEach(route -> route.blocked = false);
     }
 
     /** Ends all cuts. */
-    public void heal() {
+    public void healNetwork() {
         routes.forEach(row -> row.forEach(route -> route.blocked = false));
     }
 

@@ -43,15 +43,15 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
     }
 
     /** Joins, asking {@code candidates} first for the history. */
-    public CompletableFuture<EventId> join(RoomId roomId, SimulatedServer... candidates) {
+    public CompletableFuture<EventId> joinRoom(RoomId roomId, SimulatedServer... candidates) {
         List<String> names = Stream.of(candidates).map(SimulatedServer::getName).toList();
         return runRequest(
                         node -> node.prepareJoin(roomId, id, names).thenCompose(_ -> node.prepareSend(roomId)),
                         node -> {
                             Room room = getRoom(roomId);
                             StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, id);
-                            if (member != null && member.membership() == Membership.JOIN) {
-                                return new Result(room, member.position());
+                            if (member != null && member.getMembership() == Membership.JOIN) {
+                                return new Result(room, member.getPosition());
                             }
                             int position = node.getRooms()
                                     .authorEvent(room, createMemberBody(this, "join"))
@@ -62,7 +62,7 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                 .thenApply(Result::getEventId);
     }
 
-    public CompletableFuture<EventId> leave(RoomId roomId) {
+    public CompletableFuture<EventId> leaveRoom(RoomId roomId) {
         return setMembership(roomId, this, "leave");
     }
 
@@ -138,7 +138,7 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                             response.completeExceptionally(cause);
                         } else {
                             // A future would hide an exception that is thrown here.
-                            simulation.schedule(0, () -> {
+                            simulation.scheduleAction(0, () -> {
                                 throw new AssertionError("a request of " + id + " failed", cause);
                             });
                         }

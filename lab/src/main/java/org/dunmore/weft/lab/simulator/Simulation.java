@@ -100,18 +100,18 @@ public final class Simulation {
     /** Creates a public room on the first of {@code members}, joins the others' default users, and converges. */
     public RoomId createRoom(List<SimulatedServer> members) {
         SimulatedServer creator = members.getFirst();
-        RoomId roomId = await(getUser(creator.getIndex()).createRoom("public"));
+        RoomId roomId = awaitResult(getUser(creator.getIndex()).createRoom("public"));
         members.stream()
                 .skip(1)
-                .map(server -> getUser(server.getIndex()).join(roomId, creator))
+                .map(server -> getUser(server.getIndex()).joinRoom(roomId, creator))
                 .toList()
-                .forEach(this::await);
+                .forEach(this::awaitResult);
         awaitConvergence(roomId, members);
         return roomId;
     }
 
-    public void schedule(long delayMillis, Runnable action) {
-        queue.schedule(delayMillis * 1000, action);
+    public void scheduleAction(long delayMillis, Runnable action) {
+        queue.scheduleAction(delayMillis * 1000, action);
     }
 
     public void runFor(long millis) {
@@ -134,7 +134,7 @@ public final class Simulation {
     }
 
     /** Runs until a request ends, and returns its result or throws its cause in a {@code CompletionException}. */
-    public <T> T await(CompletableFuture<T> request) {
+    public <T> T awaitResult(CompletableFuture<T> request) {
         runUntil(request::isDone, REQUEST_TIMEOUT_MILLIS, () -> "the request has no response");
         return request.join();
     }
@@ -148,7 +148,7 @@ public final class Simulation {
                         + members.stream()
                                 .map(server -> describeRoom(server, roomId))
                                 .toList());
-        members.forEach(server -> checker.checkStory(server.getProcess(), server.getRoom(roomId)));
+        members.forEach(server -> checker.checkConsistency(server.getProcess(), server.getRoom(roomId)));
         return elapsedMillis;
     }
 
@@ -167,7 +167,8 @@ public final class Simulation {
 
     /** Adds every frame to the trace. */
     public void traceFrames() {
-        addFrameListener((source, target, frame) -> trace(() -> source + " > " + target + " " + describeFrame(frame)));
+        addFrameListener(
+                (source, target, frame) -> writeTrace(() -> source + " > " + target + " " + describeFrame(frame)));
     }
 
     /** Selects the debug log of all servers, or only their errors. Call it before the first server starts. */
@@ -183,7 +184,7 @@ public final class Simulation {
         }
     }
 
-    public void trace(Supplier<String> line) {
+    public void writeTrace(Supplier<String> line) {
         if (traceOutput != null) {
             traceOutput.accept(String.format(
                     Locale.ROOT, "%8d %s", getNowMillis(), line.get().replace(".weft.test", "")));

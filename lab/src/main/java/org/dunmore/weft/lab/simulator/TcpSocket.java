@@ -98,7 +98,7 @@ final class TcpSocket {
 
     /** Sends a SYN, and again after {@code timeoutMicros}. {@code acceptor} returns null to refuse it. */
     void connect(long timeoutMicros, Supplier<@Nullable TcpSocket> acceptor) {
-        Runnable retry = () -> queue.schedule(timeoutMicros, () -> {
+        Runnable retry = () -> queue.scheduleAction(timeoutMicros, () -> {
             if (!closed) {
                 connect(Math.min(2 * timeoutMicros, MAX_TIMEOUT_MICROS), acceptor);
             }
@@ -112,13 +112,13 @@ final class TcpSocket {
                 handleReset();
             } else {
                 peer.peer = this;
-                route.transmit(HEADER_BYTES, () -> {}, () -> {});
+                route.transmitPacket(HEADER_BYTES, () -> {}, () -> {});
                 listener.onConnected();
             }
         };
-        route.transmit(
+        route.transmitPacket(
                 SYN_BYTES,
-                route.target.isBehindNat() ? retry : () -> reverseRoute.transmit(SYN_BYTES, complete, retry),
+                route.target.isBehindNat() ? retry : () -> reverseRoute.transmitPacket(SYN_BYTES, complete, retry),
                 retry);
     }
 
@@ -153,8 +153,8 @@ final class TcpSocket {
         reading = enabled;
         TcpSocket sender = peer;
         if (enabled && sender != null) {
-            queue.schedule(0, sender::deliverRecords);
-            queue.schedule(route.link.delayMicros, sender::flush);
+            queue.scheduleAction(0, sender::deliverRecords);
+            queue.scheduleAction(route.link.delayMicros, sender::flush);
         }
     }
 
@@ -176,7 +176,7 @@ final class TcpSocket {
 
     private void sendReset() {
         if (peer != null) {
-            route.transmit(HEADER_BYTES, peer::handleReset, () -> {});
+            route.transmitPacket(HEADER_BYTES, peer::handleReset, () -> {});
         }
     }
 
@@ -200,7 +200,7 @@ final class TcpSocket {
         int packetCount = Math.ceilDiv(segment.length, PACKET_PAYLOAD_BYTES);
         segment.lost = false;
         segment.delayed = route.link.getQueueMicros(queue.getNowMicros()) > route.link.maxQueueMicros / 2;
-        route.transmit(
+        route.transmitPacket(
                 segment.length + packetCount * HEADER_BYTES,
                 () -> receiveSegment(segment, packetCount),
                 () -> handleLoss(segment));
@@ -210,7 +210,7 @@ final class TcpSocket {
     private void receiveSegment(Segment segment, int packetCount) {
         TcpSocket receiver = requireNonNull(peer);
         if (receiver.closed) {
-            reverseRoute.transmit(HEADER_BYTES, this::handleReset, () -> handleLoss(segment));
+            reverseRoute.transmitPacket(HEADER_BYTES, this::handleReset, () -> handleLoss(segment));
             return;
         }
         segment.received = true;
@@ -225,7 +225,8 @@ final class TcpSocket {
         // One acknowledgement for every two packets. A full-sized packet counts as half of one.
         int acknowledgementBytes =
                 segment.length >= PACKET_PAYLOAD_BYTES ? packetCount * HEADER_BYTES / 2 : HEADER_BYTES;
-        reverseRoute.transmit(acknowledgementBytes, () -> handleAcknowledgement(offset), () -> handleLoss(segment));
+        reverseRoute.transmitPacket(
+                acknowledgementBytes, () -> handleAcknowledgement(offset), () -> handleLoss(segment));
         if (offset > formerOffset && receiver.reading && unreadRecords.element().endOffset > offset) {
             receiver.listener.onPartialRecord();
         }
@@ -271,7 +272,7 @@ final class TcpSocket {
         lossPending = true;
         if (!timerSet && !closed) {
             timerSet = true;
-            queue.schedule(
+            queue.scheduleAction(
                     Math.min((MIN_TIMEOUT_MICROS + getRoundTripMicros()) << retryCount, MAX_TIMEOUT_MICROS),
                     this::handleTimeout);
         }

@@ -37,13 +37,13 @@ class ClusterSpecTest {
         ClusterSpec spec = new ClusterSpec();
         spec.serverCount = 2;
         spec.sites = Map.of("west", Set.of(0), "east", Set.of(0, 1));
-        assertThatThrownBy(spec::validate).hasMessageContaining("server 0 in site");
+        assertThatThrownBy(spec::validateFields).hasMessageContaining("server 0 in site");
         spec.sites = Map.of("west", Set.of(0), "east", Set.of(1));
         spec.links = List.of(new Link("west", "north", 1, 1, 0));
-        assertThatThrownBy(spec::validate).hasMessageContaining("north");
+        assertThatThrownBy(spec::validateFields).hasMessageContaining("north");
         spec.links = List.of(new Link("west", "east", 1, 1, 0));
-        spec.validate();
+        spec.validateFields();
         spec.hosts = List.of("a", "b");
-        assertThatThrownBy(spec::validate).hasMessageContaining("single-host");
+        assertThatThrownBy(spec::validateFields).hasMessageContaining("single-host");
     }
 }

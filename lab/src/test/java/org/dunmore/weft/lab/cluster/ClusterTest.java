@@ -29,7 +29,7 @@ class ClusterTest {
         spec.pinToOneCore = true;
         spec.clockSkewSeconds = Map.of(0, SKEW_SECONDS);
         try (EventLoopGroup eventLoops = HttpEndpoint.createEventLoops("test", 1);
-                Cluster cluster = Cluster.launch(spec, directory)) {
+                Cluster cluster = Cluster.launchCluster(spec, directory)) {
             long pid = JsonMapper.shared()
                     .readTree(directory.resolve("cluster.json"))
                     .at("/servers/0/pid")

@@ -114,7 +114,7 @@ final class AttackFixture {
         for (int step = 0; simulation.getNowMillis() < endMillis || !pendingMillis.isEmpty(); step++) {
             long now = simulation.getNowMillis();
             if (now < endMillis) {
-                pendingMillis.put(simulation.await(selectHonestUser(step).sendMessage(roomId)), now);
+                pendingMillis.put(simulation.awaitResult(selectHonestUser(step).sendMessage(roomId)), now);
             }
             simulation.runFor(CHAT_INTERVAL_MILLIS);
             pendingMillis.keySet().removeIf(this::isHeldByHonestServers);
@@ -130,20 +130,20 @@ final class AttackFixture {
     long measureHeal(int eventCount) {
         List<SimulatedServer> servers = simulation.getServers();
         int half = servers.size() / 2;
-        simulation.getNetwork().cut(servers.subList(0, half), servers.subList(half, servers.size()));
+        simulation.getNetwork().cutGroups(servers.subList(0, half), servers.subList(half, servers.size()));
         List<EventId> lastIds = new ArrayList<>();
         for (List<SimulatedServer> side : List.of(servers.subList(0, half), servers.subList(half, servers.size()))) {
             List<SimulatedServer> writers =
                     side.stream().filter(SimulatedServer::isHonest).toList();
             for (SimulatedServer writer : writers) {
-                lastIds.add(simulation.await(
+                lastIds.add(simulation.awaitResult(
                         simulation.getUser(writer.getIndex()).sendMessages(roomId, eventCount / writers.size(), 1000)));
             }
         }
         chatting = true;
         sendChatMessage(0);
         simulation.runFor(30_000);
-        simulation.getNetwork().heal();
+        simulation.getNetwork().healNetwork();
         long healMillis = simulation.runUntil(
                 () -> lastIds.stream().allMatch(this::isHeldByHonestServers),
                 Simulation.CONVERGENCE_MILLIS,
@@ -180,7 +180,7 @@ final class AttackFixture {
     private void sendChatMessage(int step) {
         if (chatting) {
             var _ = selectHonestUser(step).sendMessage(roomId);
-            simulation.schedule(CHAT_INTERVAL_MILLIS, () -> sendChatMessage(step + 1));
+            simulation.scheduleAction(CHAT_INTERVAL_MILLIS, () -> sendChatMessage(step + 1));
         }
     }
 
@@ -205,6 +205,6 @@ final class AttackFixture {
                     .forEach(status ->
                             throttledHonestPeers.add(server + ": " + status.name() + " " + status.throttleEvidence()));
         }
-        simulation.schedule(100, this::sampleServers);
+        simulation.scheduleAction(100, this::sampleServers);
     }
 }

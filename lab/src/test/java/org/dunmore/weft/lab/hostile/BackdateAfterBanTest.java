@@ -45,10 +45,10 @@ class BackdateAfterBanTest {
 
     @BeforeEach
     void writeHistory() {
-        simulation.await(offender.join(roomId));
-        simulation.await(creator.setPowerLevels(roomId, Map.of(offender, 50)));
+        simulation.awaitResult(offender.joinRoom(roomId));
+        simulation.awaitResult(creator.setPowerLevels(roomId, Map.of(offender, 50)));
         simulation.awaitConvergence(roomId, simulation.getServers());
-        simulation.await(creator.sendEvents(
+        simulation.awaitResult(creator.sendEvents(
                 roomId, Collections.nCopies(HISTORY_COUNT, AttackContext.createMessage(creator.id(), HISTORY_TEXT))));
 
         fixture.startAttacks();
@@ -66,7 +66,7 @@ class BackdateAfterBanTest {
     })
     void anEvadingUserIsSealedAndErasesNothing(String change, Answer attackerAnswer, int sealSeconds) {
         answer = attackerAnswer;
-        simulation.await(
+        simulation.awaitResult(
                 change.equals("mute")
                         ? creator.setPowerLevels(roomId, Map.of(offender, -1))
                         : creator.setMembership(roomId, offender, change));
@@ -88,15 +88,16 @@ class BackdateAfterBanTest {
     @Test
     void aSealedUserPostsAfterAPromotionWhileTheSealingServerIsDown() {
         SimulatedUser administrator = simulation.getUser(2);
-        simulation.await(creator.setPowerLevels(roomId, Map.of(offender, -1, administrator, 100)));
+        simulation.awaitResult(creator.setPowerLevels(roomId, Map.of(offender, -1, administrator, 100)));
         simulation.runFor(100_000);
         fixture.stopAttacksAndConverge();
         RoomView view = views.getLast();
         long shownCount = countShown(view, BackdateAfterBan.MARKER);
         creator.server().cutPower();
-        simulation.await(administrator.setPowerLevels(roomId, Map.of(administrator, 100)));
+        simulation.awaitResult(administrator.setPowerLevels(roomId, Map.of(administrator, 100)));
         simulation.awaitConvergence(roomId, simulation.selectServers(1, 2, 3));
-        simulation.await(offender.sendEvents(roomId, List.of(AttackContext.createMessage(offender.id(), "returned"))));
+        simulation.awaitResult(
+                offender.sendEvents(roomId, List.of(AttackContext.createMessage(offender.id(), "returned"))));
         simulation.awaitConvergence(roomId, simulation.selectServers(1, 2, 3));
 
         assertThat(countShown(view, "returned")).isOne();
@@ -108,7 +109,7 @@ class BackdateAfterBanTest {
 
     @Test
     void aDemotedUserErasesNothing() {
-        simulation.await(creator.setPowerLevels(roomId, Map.of()));
+        simulation.awaitResult(creator.setPowerLevels(roomId, Map.of()));
         fixture.measureDelivery(20_000);
         fixture.stopAttacksAndConverge();
 

@@ -57,7 +57,7 @@ class ForgeTest {
                 new AttackFixture(2, 6, List.of(new Attacker(1, Behavior.FORGE), new Attacker(4, Behavior.REPLAY)));
         RoomId otherRoomId = fixture.simulation.createRoom(fixture.simulation.getServers());
         SimulatedUser user = fixture.simulation.getUser(0);
-        fixture.simulation.await(
+        fixture.simulation.awaitResult(
                 user.sendEvents(otherRoomId, List.of(AttackContext.createMessage(user.id(), "other room"))));
         fixture.startAttacks();
 

@@ -17,14 +17,14 @@ class HolderCountTest {
 
     @Test
     void cycleOfEagerLinksCountsNoServerTwice() {
-        simulation.getNetwork().cut(simulation.selectServers(5), simulation.selectServers(0, 1, 2, 3, 4));
+        simulation.getNetwork().cutGroups(simulation.selectServers(5), simulation.selectServers(0, 1, 2, 3, 4));
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
         fixture.startAttacks();
-        EventId eventId = simulation.await(simulation.getUser(0).sendMessage(fixture.roomId));
+        EventId eventId = simulation.awaitResult(simulation.getUser(0).sendMessage(fixture.roomId));
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
         assertThat(countHolders(eventId)).isEqualTo(5);
 
-        simulation.getNetwork().heal();
+        simulation.getNetwork().healNetwork();
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
         assertThat(countHolders(eventId)).isEqualTo(6);
@@ -36,6 +36,6 @@ class HolderCountTest {
         process.runTask(() -> {
             var _ = process.getNode().countHolders(fixture.roomId, eventId).thenAccept(count::complete);
         });
-        return simulation.await(count);
+        return simulation.awaitResult(count);
     }
 }

@@ -14,21 +14,21 @@ class HostileJoinSourceTest {
     private final AttackFixture fixture =
             new AttackFixture(1, 4, List.of(new AttackFixture.Attacker(1, Behavior.FALSE_SUMMARY)));
     private final Simulation simulation = fixture.simulation;
-    private final RoomId roomId = simulation.await(simulation.getUser(3).createRoom("public"));
+    private final RoomId roomId = simulation.awaitResult(simulation.getUser(3).createRoom("public"));
     private final CompletableFuture<EventId> join;
 
     HostileJoinSourceTest() {
-        simulation.getNetwork().cut(simulation.selectServers(3), simulation.selectServers(2));
+        simulation.getNetwork().cutGroups(simulation.selectServers(3), simulation.selectServers(2));
         fixture.startAttacks();
         simulation.runFor(10_000);
-        join = simulation.getUser(2).join(roomId, simulation.getServer(0), simulation.getServer(1));
+        join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(0), simulation.getServer(1));
     }
 
     @Test
     void joinReturnsToANamedServerThatHasReceivedTheRoom() {
         simulation.runFor(30_000);
         assertThat(join).isNotDone();
-        simulation.await(simulation.getUser(0).join(roomId, simulation.getServer(3)));
+        simulation.awaitResult(simulation.getUser(0).joinRoom(roomId, simulation.getServer(3)));
         simulation.runFor(40_000);
 
         assertThat(join).isCompleted();

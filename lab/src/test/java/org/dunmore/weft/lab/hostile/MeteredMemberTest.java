@@ -26,11 +26,12 @@ class MeteredMemberTest {
         metered.setMetered(true);
         metered.setSeeds(simulation.selectServers(1));
         // Server 0 is no neighbor, because it is unreachable while the metered server chooses them.
-        simulation.getNetwork().cut(List.of(metered), simulation.selectServers(0));
+        simulation.getNetwork().cutGroups(List.of(metered), simulation.selectServers(0));
         metered.start();
         simulation.runFor(300_000);
-        simulation.getNetwork().heal();
-        EventId eventId = simulation.await(simulation.getUser(METERED_INDEX).sendMessage(fixture.roomId));
+        simulation.getNetwork().healNetwork();
+        EventId eventId =
+                simulation.awaitResult(simulation.getUser(METERED_INDEX).sendMessage(fixture.roomId));
 
         simulation.runUntil(
                 () -> simulation.getServer(0).hasEvent(fixture.roomId, eventId),

@@ -34,7 +34,7 @@ class ReadRightsTest {
     private final Simulation simulation = fixture.simulation;
     private final SimulatedUser creator = simulation.getUser(0);
     private final SimulatedUser outsider = simulation.getUser(2);
-    private final RoomId roomId = simulation.await(creator.createRoom("invite"));
+    private final RoomId roomId = simulation.awaitResult(creator.createRoom("invite"));
 
     private final class Reader implements Attack {
         private int tickCount;
@@ -77,7 +77,7 @@ class ReadRightsTest {
     void aBannedServerReadsNothingAfterItsBan() {
         addMember(simulation.getUser(1));
         addMember(outsider);
-        simulation.await(creator.setMembership(roomId, outsider, "ban"));
+        simulation.awaitResult(creator.setMembership(roomId, outsider, "ban"));
         simulation.runFor(1000);
 
         assertThat(recordResponses().stream()
@@ -91,15 +91,16 @@ class ReadRightsTest {
     }
 
     private void addMember(SimulatedUser user) {
-        simulation.await(creator.setMembership(roomId, user, "invite"));
+        simulation.awaitResult(creator.setMembership(roomId, user, "invite"));
         simulation.runFor(2000);
-        simulation.await(user.join(roomId, creator.server()));
+        simulation.awaitResult(user.joinRoom(roomId, creator.server()));
         simulation.runFor(2000);
     }
 
     /** Runs the attack while members write, and returns what server 2 was sent. */
     private List<Message> recordResponses() {
-        simulation.await(creator.setMembership(roomId, simulation.getServer(1).getUser("invited"), "invite"));
+        simulation.awaitResult(
+                creator.setMembership(roomId, simulation.getServer(1).getUser("invited"), "invite"));
         List<Message> messages = new ArrayList<>();
         fixture.addHonestMessageListener((target, message) -> {
             if (!target.isHonest()
@@ -109,7 +110,7 @@ class ReadRightsTest {
         });
         fixture.startAttacks();
         for (int step = 0; step < 40; step++) {
-            simulation.await(simulation.getUser(step % 2).sendMessage(roomId));
+            simulation.awaitResult(simulation.getUser(step % 2).sendMessage(roomId));
             simulation.runFor(530);
         }
         return messages;

@@ -24,7 +24,7 @@ class RequestFloodTest {
     @Test
     void throttlesTheFloodAndServesTheOthers() {
         AttackFixture fixture = new AttackFixture(1, 4, List.of(new Attacker(1, Behavior.REQUEST_FLOOD)));
-        fixture.simulation.await(fixture.simulation.getUser(0).sendMessages(fixture.roomId, 2000, 100));
+        fixture.simulation.awaitResult(fixture.simulation.getUser(0).sendMessages(fixture.roomId, 2000, 100));
         fixture.startAttacks();
 
         assertThat(fixture.measureDelivery(20_000)).isLessThan(10_000);
@@ -49,7 +49,7 @@ class RequestFloodTest {
             }
         };
         AttackFixture fixture = new AttackFixture(1, 2, List.of(new Attacker(1, attackFactory, 1)));
-        fixture.simulation.await(fixture.simulation.getUser(0).sendMessages(fixture.roomId, 20, 60_000));
+        fixture.simulation.awaitResult(fixture.simulation.getUser(0).sendMessages(fixture.roomId, 20, 60_000));
         fixture.startAttacks();
         fixture.simulation.runFor(20_000);
 

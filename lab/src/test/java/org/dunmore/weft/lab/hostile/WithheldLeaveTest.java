@@ -21,15 +21,15 @@ class WithheldLeaveTest {
         leaving.setBehindNat(true);
         leaving.setMetered(true);
         leaving.setSeeds(simulation.selectServers(1));
-        simulation.getNetwork().cut(List.of(leaving), simulation.selectServers(0, 2));
+        simulation.getNetwork().cutGroups(List.of(leaving), simulation.selectServers(0, 2));
         leaving.start();
         fixture.startAttacks();
         simulation.runFor(10_000);
-        EventId leave = simulation.await(simulation.getUser(LEAVING_INDEX).leave(fixture.roomId));
+        EventId leave = simulation.awaitResult(simulation.getUser(LEAVING_INDEX).leaveRoom(fixture.roomId));
         simulation.runFor(120_000);
         assertThat(simulation.getServer(1).hasEvent(fixture.roomId, leave)).isTrue();
         assertThat(simulation.getServer(0).hasEvent(fixture.roomId, leave)).isFalse();
-        simulation.getNetwork().heal();
+        simulation.getNetwork().healNetwork();
 
         simulation.runUntil(
                 () -> simulation.getServer(0).hasEvent(fixture.roomId, leave),

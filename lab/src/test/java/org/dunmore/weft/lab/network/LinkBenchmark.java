@@ -33,11 +33,11 @@ final class LinkBenchmark {
             Network network =
                     new NamespaceNetwork(name, NamespaceNetwork.allocateSlot(name), 2, sites, List.of(link), 1);
             try {
-                network.configure();
+                network.configureNetwork();
                 return link + ": "
                         + measureTransfers(network, (int) (link.megabitsPerSecond() * 125_000 * TRANSFER_SECONDS));
             } finally {
-                network.destroy();
+                network.destroyNetwork();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -44,8 +44,8 @@ class NetworkTest {
     @Test
     void proxyCutsAndCounts() throws IOException {
         Network network = new ProxyNetwork(4);
-        resources.push(network::destroy);
-        network.configure();
+        resources.push(network::destroyNetwork);
+        network.configureNetwork();
         startProbes(network, 4);
         checkCutAndHeal(List.of(network));
     }
@@ -65,16 +65,19 @@ class NetworkTest {
             NamespaceNetwork.runIpBatch(
                     enter, "address add " + addresses.get(host) + "/24 dev uplink\nlink set uplink up");
             Network network = new MultiHostNetwork(addresses, host, 4, index -> index / 2, enter);
-            network.configure();
+            network.configureNetwork();
             hosts.add(network);
             for (int index = 2 * host; index < 2 * host + 2; index++) {
-                startProbe(Commands.concatenate(enter, network.getCommandPrefix(index)), network.getAddresses(index));
+                startProbe(
+                        Commands.concatenateArguments(enter, network.getCommandPrefix(index)),
+                        network.getAddresses(index));
             }
         }
         checkCutAndHeal(hosts);
         checkOneWayCut(hosts);
-        hosts.getFirst().destroy();
-        assertThat(Commands.runCommand(Commands.concatenate(enterCommands.get(0), List.of("nft", "list tables")), ""))
+        hosts.getFirst().destroyNetwork();
+        assertThat(Commands.runCommand(
+                        Commands.concatenateArguments(enterCommands.get(0), List.of("nft", "list tables")), ""))
                 .doesNotContain("weft_host");
     }
 
@@ -159,8 +162,8 @@ class NetworkTest {
         assumeTrue(System.getProperty("user.name").equals("root"), "network namespaces need root");
         String name = "weft-test-" + UUID.randomUUID();
         Network network = new NamespaceNetwork(name, NamespaceNetwork.allocateSlot(name), 4, sites, links, 1);
-        resources.push(network::destroy);
-        network.configure();
+        resources.push(network::destroyNetwork);
+        network.configureNetwork();
         return network;
     }
 

@@ -23,7 +23,7 @@ final class Probe implements AutoCloseable {
 
     Probe(List<String> commandPrefix, ServerAddresses addresses) throws IOException {
         publicAddress = addresses.federationPublic();
-        process = new ProcessBuilder(Commands.concatenate(
+        process = new ProcessBuilder(Commands.concatenateArguments(
                         commandPrefix, Commands.buildJavaCommand(Probe.class, addresses.federationListen())))
                 .redirectErrorStream(true)
                 .start();

@@ -21,7 +21,7 @@ class EventProbeTest {
     private EventProbe.Result awaitEvents(Predicate<Long> isServed, long deadlineMicros) {
         return EventProbe.awaitEvents(
                 events,
-                id -> id.word0() == 1,
+                id -> id.getLeadingWord() == 1,
                 event -> {
                     requests.add(event.confirmedMicros());
                     return isServed.test(event.confirmedMicros())

@@ -22,8 +22,9 @@ class CatchUpTest {
     void resumesInsidePackOverTenSecondContacts(int messageCount) {
         Fixture fixture = createPair(128_000, 400);
         Simulation simulation = fixture.simulation();
-        fixture.split(0);
-        EventId eventId = simulation.await(fixture.getUser(0).sendMessages(fixture.roomId(), messageCount, 60_000));
+        fixture.splitNetwork(0);
+        EventId eventId =
+                simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), messageCount, 60_000));
         simulation.runFor(20_000);
         long startBytes = countLinkBytes(fixture);
 
@@ -32,9 +33,9 @@ class CatchUpTest {
         int contactCount = 0;
         while (!fixture.hasEvent(1, eventId)) {
             assertThat(++contactCount).isLessThanOrEqualTo(messageCount / 2);
-            fixture.getNetwork().heal();
+            fixture.getNetwork().healNetwork();
             simulation.runFor(10_000);
-            fixture.split(0);
+            fixture.splitNetwork(0);
             simulation.runFor(20_000);
         }
 
@@ -45,11 +46,11 @@ class CatchUpTest {
     /** Row 5: one send merges more tips than an event can cite, and waits for no peer. */
     @Test
     void mergesSeventyFourTipsInOneSend() {
-        Fixture fixture = Fixture.create(74);
+        Fixture fixture = Fixture.createFixture(74);
         Simulation simulation = fixture.simulation();
-        simulation.getServers().forEach(fixture.getNetwork()::isolate);
+        simulation.getServers().forEach(fixture.getNetwork()::isolateServer);
         IntStream.range(0, 74).forEach(fixture::sendMessage);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
         assertThat(fixture.getRoom(0).getTipIds()).hasSize(74);
 
@@ -68,11 +69,11 @@ class CatchUpTest {
         simulation
                 .getNetwork()
                 .addLink(simulation.selectServers(0, 1), simulation.selectServers(2, 3), 256_000, 400, 0);
-        Fixture fixture = Fixture.create(simulation, 4);
-        fixture.split(0, 1);
+        Fixture fixture = Fixture.createFixture(simulation, 4);
+        fixture.splitNetwork(0, 1);
         EventId gapEnd = fixture.sendMessages(0, 9000);
         simulation.runFor(20_000);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         int liveCount = 0;
         for (; !fixture.hasEvent(2, gapEnd); liveCount++) {
@@ -91,12 +92,12 @@ class CatchUpTest {
         Simulation simulation = new Simulation(1, 7);
         List<SimulatedServer> site = simulation.getServers().subList(1, 7);
         simulation.getNetwork().addLink(simulation.selectServers(0), site, 256_000, 400, 0);
-        Fixture fixture = Fixture.create(simulation, 7);
-        fixture.split(0);
+        Fixture fixture = Fixture.createFixture(simulation, 7);
+        fixture.splitNetwork(0);
         fixture.sendMessages(0, 9000);
         simulation.runFor(30_000);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         simulation.runFor(8000);
 
         for (SimulatedServer server : site) {
@@ -117,12 +118,12 @@ class CatchUpTest {
         Fixture large = createPair(256_000, 400);
         Simulation simulation = large.simulation();
         Fixture small = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
-        large.split(0);
+        large.splitNetwork(0);
         EventId gapEnd = large.sendMessages(0, 9000);
         EventId smallGapEnd = small.sendMessages(0, 5);
         simulation.runFor(20_000);
 
-        large.getNetwork().heal();
+        large.getNetwork().healNetwork();
 
         assertThat(small.awaitEvent(1, smallGapEnd)).isLessThanOrEqualTo(3000 + 8 * 400);
         assertThat(small.awaitEvent(1, small.sendMessage(0))).isLessThanOrEqualTo(3000);
@@ -144,7 +145,7 @@ class CatchUpTest {
                         process,
                         process.getRandom(),
                         () -> attackedRoomIds.stream().findFirst().orElse(null)));
-        Fixture broken = Fixture.create(simulation, 2);
+        Fixture broken = Fixture.createFixture(simulation, 2);
         Fixture intact = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
         attackedRoomIds.add(broken.roomId());
         Node node = simulation.getServer(0).getNode();
@@ -160,7 +161,7 @@ class CatchUpTest {
         simulation
                 .getNetwork()
                 .addLink(simulation.selectServers(0), simulation.selectServers(1), bitsPerSecond, roundTripMillis, 0);
-        return Fixture.create(simulation, 2);
+        return Fixture.createFixture(simulation, 2);
     }
 
     private static long countLinkBytes(Fixture fixture) {

@@ -15,9 +15,9 @@ class ContactTest {
     @Test
     void eachSideOfSplitConfirmsAndDeliversAtNormalSpeed() {
         int serverCount = 16;
-        Fixture fixture = Fixture.create(serverCount);
+        Fixture fixture = Fixture.createFixture(serverCount);
         Simulation simulation = fixture.simulation();
-        fixture.split(
+        fixture.splitNetwork(
                 IntStream.range(0, serverCount / 2).map(index -> 2 * index).toArray());
         for (int round = 0; round < 4 * serverCount; round++) {
             int sender = round % serverCount;
@@ -38,15 +38,15 @@ class ContactTest {
     @Test
     void silentSidesConvergeThroughAnyOnePair() {
         int sideCount = 4;
-        Fixture fixture = Fixture.create(2 * sideCount);
+        Fixture fixture = Fixture.createFixture(2 * sideCount);
         Simulation simulation = fixture.simulation();
         for (int pair = 0; pair < sideCount * sideCount; pair++) {
-            fixture.split(IntStream.range(0, sideCount).toArray());
+            fixture.splitNetwork(IntStream.range(0, sideCount).toArray());
             fixture.sendMessage(0);
             fixture.sendMessage(sideCount);
             simulation.runFor(90_000);
             fixture.getNetwork()
-                    .heal(
+                    .healNetwork(
                             simulation.selectServers(pair / sideCount),
                             simulation.selectServers(sideCount + pair % sideCount));
             simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
@@ -57,14 +57,15 @@ class ContactTest {
     void silentSidesOfLargeRoomConvergeThroughOnePair() {
         int sideCount = 30;
         int westIndex = 17;
-        Fixture fixture = Fixture.create(2 * sideCount);
+        Fixture fixture = Fixture.createFixture(2 * sideCount);
         Simulation simulation = fixture.simulation();
-        fixture.split(IntStream.range(0, sideCount).toArray());
+        fixture.splitNetwork(IntStream.range(0, sideCount).toArray());
         fixture.sendMessage(0);
         fixture.sendMessage(sideCount);
         simulation.runFor(30_000);
 
-        fixture.getNetwork().heal(simulation.selectServers(westIndex), simulation.selectServers(sideCount + westIndex));
+        fixture.getNetwork()
+                .healNetwork(simulation.selectServers(westIndex), simulation.selectServers(sideCount + westIndex));
 
         simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
     }
@@ -74,7 +75,7 @@ class ContactTest {
     void laggingRelayDoesNotFetchACopyFromEachNeighbor() {
         int slowIndex = 4;
         int serverCount = 6;
-        Fixture fixture = Fixture.create(serverCount);
+        Fixture fixture = Fixture.createFixture(serverCount);
         Simulation simulation = fixture.simulation();
         List<SimulatedServer> slow = simulation.selectServers(slowIndex);
         List<SimulatedServer> others = simulation.getServers().stream()
@@ -86,8 +87,9 @@ class ContactTest {
 
         int batchCount = 180;
         for (int batch = 0; batch < batchCount; batch++) {
-            simulation.await(fixture.getUser(others.get(batch % others.size()).getIndex())
-                    .sendMessages(fixture.roomId(), 200, 600));
+            simulation.awaitResult(
+                    fixture.getUser(others.get(batch % others.size()).getIndex())
+                            .sendMessages(fixture.roomId(), 200, 600));
             simulation.runFor(10);
         }
         simulation.awaitConvergence(fixture.roomId(), simulation.getServers());
@@ -100,13 +102,13 @@ class ContactTest {
     void serversBehindNatConvergeThroughMemberWithAddress() {
         Simulation simulation = new Simulation(1, 3);
         simulation.selectServers(1, 2).forEach(server -> server.setBehindNat(true));
-        Fixture fixture = Fixture.create(simulation, 3);
-        fixture.split(0);
+        Fixture fixture = Fixture.createFixture(simulation, 3);
+        fixture.splitNetwork(0);
         EventId first = fixture.sendMessage(1);
         EventId second = fixture.sendMessage(2);
         simulation.runFor(300_000);
         assertThat(fixture.hasEvent(2, first)).isFalse();
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitEvent(2, first);
         fixture.awaitEvent(1, second);
     }
@@ -124,14 +126,14 @@ class ContactTest {
         List<SimulatedServer> west = simulation.getServers().subList(0, sideCount);
         List<SimulatedServer> east = simulation.getServers().subList(sideCount, 2 * sideCount);
         simulation.getNetwork().addLink(west, east, bitsPerSecond, 600, 0);
-        Fixture fixture = Fixture.create(simulation, 2 * sideCount);
-        fixture.getNetwork().cut(west, east);
+        Fixture fixture = Fixture.createFixture(simulation, 2 * sideCount);
+        fixture.getNetwork().cutGroups(west, east);
         long copyBytes = 100L * bitsPerSecond / 8;
         // Random letters compress to 4.7 bits each, and a copy may have 18 more bytes for each event.
         double batchCount = copyBytes / (bodyBytes * 4.7 / 8 + 18) / batchSize;
         for (int batch = 0; batch < batchCount; batch++) {
             for (int sender : List.of(batch % sideCount, sideCount + batch % sideCount)) {
-                simulation.await(fixture.getUser(sender).sendMessages(fixture.roomId(), batchSize, bodyBytes));
+                simulation.awaitResult(fixture.getUser(sender).sendMessages(fixture.roomId(), batchSize, bodyBytes));
             }
             simulation.runFor(batch == 0 ? 10_000 : 20);
         }
@@ -140,7 +142,7 @@ class ContactTest {
         simulation.runFor(60_000);
         long eastwardBytes = simulation.getNetwork().countBytes(west, east);
         long westwardBytes = simulation.getNetwork().countBytes(east, west);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         simulation.runUntil(
                 () -> simulation.getServers().stream()
                         .allMatch(server -> server.hasEvent(fixture.roomId(), westEnd)

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DiskLossTest {
     @Test
     void powerLossKeepsConfirmedMessageAndLeavesNoFork() {
-        Fixture fixture = Fixture.create(2);
+        Fixture fixture = Fixture.createFixture(2);
         EventId confirmed = fixture.sendMessage(1);
         fixture.getServer(1).setSyncMillis(10_000);
         CompletableFuture<EventId> unconfirmed = fixture.getUser(1).sendMessage(fixture.roomId());
@@ -41,16 +41,16 @@ class DiskLossTest {
     @ParameterizedTest
     @CsvSource({"1, 1", "40, 3", "3, 40", "1500, 1200", "12000, 2"})
     void isolatedServerOnRestoredDiskKeepsBothBranches(int lostCount, int newCount) {
-        Fixture fixture = Fixture.create(3);
+        Fixture fixture = Fixture.createFixture(3);
         SimulatedServer.Snapshot snapshot = fixture.getServer(2).takeSnapshot();
         EventId lost = fixture.sendMessages(2, lostCount);
         fixture.awaitConvergence(0, 1, 2);
-        fixture.split(2);
-        fixture.restart(2, server -> server.restoreDisk(snapshot));
+        fixture.splitNetwork(2);
+        fixture.restartServer(2, server -> server.restoreDisk(snapshot));
         EventId forked = fixture.sendMessages(2, newCount);
         assertThat(fixture.hasEvent(2, lost)).isFalse();
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 2);
         fixture.awaitEvent(0, fixture.sendMessage(2));
 
@@ -61,12 +61,12 @@ class DiskLossTest {
     /** Row 16: with its peers in reach, a restored server fetches its own chain before it sends. */
     @Test
     void connectedServerOnRestoredDiskDoesNotFork() {
-        Fixture fixture = Fixture.create(3);
+        Fixture fixture = Fixture.createFixture(3);
         SimulatedServer.Snapshot snapshot = fixture.getServer(2).takeSnapshot();
         EventId lost = fixture.sendMessages(2, 30);
         fixture.awaitConvergence(0, 1, 2);
 
-        fixture.restart(2, server -> server.restoreDisk(snapshot));
+        fixture.restartServer(2, server -> server.restoreDisk(snapshot));
         fixture.sendMessage(2);
         fixture.awaitConvergence(0, 1, 2);
 
@@ -100,7 +100,7 @@ class DiskLossTest {
     /** Row 15: with only its key, a server gets its rooms back and continues its chain. */
     @Test
     void emptyDiskRecoversEveryRoom() {
-        Fixture fixture = Fixture.create(3);
+        Fixture fixture = Fixture.createFixture(3);
         Fixture second = new Fixture(
                 fixture.simulation(),
                 fixture.simulation().createRoom(fixture.simulation().selectServers(2, 1)));
@@ -109,7 +109,7 @@ class DiskLossTest {
         fixture.awaitConvergence(0, 1, 2);
         second.awaitConvergence(1, 2);
 
-        fixture.restart(2, SimulatedServer::wipeDisk);
+        fixture.restartServer(2, SimulatedServer::wipeDisk);
         fixture.awaitEvent(2, first);
         second.awaitEvent(2, other);
         fixture.awaitEvent(0, fixture.sendMessage(2));
@@ -124,11 +124,11 @@ class DiskLossTest {
         simulation.getServer(0).setMetered(true);
         simulation.getServer(1).setBehindNat(true);
         simulation.getServer(1).setSeeds(simulation.selectServers(2));
-        Fixture fixture = Fixture.create(simulation, 2);
-        fixture.split(0);
-        fixture.restart(1, SimulatedServer::wipeDisk);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.splitNetwork(0);
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
         simulation.runFor(120_000);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         fixture.awaitConvergence(0, 1);
     }
@@ -136,11 +136,11 @@ class DiskLossTest {
     /** Rows 15 and 17: events of a replaced key stay valid, for their own server on an empty disk too. */
     @Test
     void emptyDiskWithNewKeyRecoversEventsOfOldKey() {
-        Fixture fixture = Fixture.create(2);
+        Fixture fixture = Fixture.createFixture(2);
         EventId oldEventId = fixture.sendMessages(1, 20);
         fixture.awaitConvergence(0, 1);
 
-        fixture.restart(1, server -> {
+        fixture.restartServer(1, server -> {
             server.wipeDisk();
             server.replaceKey();
         });
@@ -155,14 +155,14 @@ class DiskLossTest {
     /** Row 17: neither a clock nor a revocation changes the validity of history. */
     @Test
     void historyOfRevokedKeyVerifiesFiftyYearsLater() {
-        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         EventId eventId = fixture.sendMessages(1, 20);
         fixture.awaitConvergence(0, 1);
         revokeKey(fixture, 0, 1);
         fixture.simulation().runFor(5000);
         fixture.getServer(2).setClockSkewMillis(Duration.ofDays(50 * 365).toMillis());
 
-        fixture.simulation().await(fixture.getUser(2).join(fixture.roomId(), fixture.getServer(0)));
+        fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
         fixture.awaitConvergence(0, 2);
 
         assertThat(fixture.getRoom(2)
@@ -173,13 +173,13 @@ class DiskLossTest {
 
     @Test
     void revocationReachesServerThatWasDownAndExcludesKeyUntilItIsReplaced() {
-        Fixture fixture = Fixture.create(4);
+        Fixture fixture = Fixture.createFixture(4);
         fixture.getServer(2).kill();
         revokeKey(fixture, 0, 3);
         fixture.simulation().runFor(5000);
         fixture.getServer(2).start();
         fixture.simulation().runFor(5000);
-        fixture.restart(1, _ -> {});
+        fixture.restartServer(1, _ -> {});
 
         EventId outbound = fixture.sendMessage(3);
         EventId inbound = fixture.sendMessage(2);
@@ -188,13 +188,13 @@ class DiskLossTest {
         assertThat(fixture.hasEvent(0, outbound)).isFalse();
         assertThat(fixture.hasEvent(3, inbound)).isFalse();
 
-        fixture.restart(3, SimulatedServer::replaceKey);
+        fixture.restartServer(3, SimulatedServer::replaceKey);
         fixture.awaitConvergence(0, 1, 2, 3);
         assertThat(fixture.listEventIds(1)).contains(outbound, inbound);
     }
 
     private static void revokeKey(Fixture fixture, int serverIndex, int revokedIndex) {
-        Revocation revocation = Identities.AUTHORITY.revoke(
+        Revocation revocation = Identities.AUTHORITY.revokeKey(
                 fixture.getServer(revokedIndex).getIdentity().certificate().key());
         SimulatedServer server = fixture.getServer(serverIndex);
         server.getProcess().runTask(() -> server.getNode().addRevocation(revocation));

@@ -11,12 +11,12 @@ import org.dunmore.weft.core.graph.Room;
 
 /** Running servers that share one public room. Server 0 created it, and each member's default user is joined. */
 record Fixture(Simulation simulation, RoomId roomId) {
-    static Fixture create(int serverCount) {
-        return create(new Simulation(1, serverCount), serverCount);
+    static Fixture createFixture(int serverCount) {
+        return createFixture(new Simulation(1, serverCount), serverCount);
     }
 
     /** Starts the servers, and joins the first {@code memberCount}. */
-    static Fixture create(Simulation simulation, int memberCount) {
+    static Fixture createFixture(Simulation simulation, int memberCount) {
         simulation.startServers();
         Fixture fixture = new Fixture(
                 simulation, simulation.createRoom(simulation.getServers().subList(0, memberCount)));
@@ -41,19 +41,19 @@ record Fixture(Simulation simulation, RoomId roomId) {
     }
 
     EventId sendMessage(int index) {
-        return simulation.await(getUser(index).sendMessage(roomId));
+        return simulation.awaitResult(getUser(index).sendMessage(roomId));
     }
 
     EventId sendMessages(int index, int count) {
-        return simulation.await(getUser(index).sendMessages(roomId, count, 100));
+        return simulation.awaitResult(getUser(index).sendMessages(roomId, count, 100));
     }
 
     EventId setMembership(int senderIndex, int targetIndex, String membership) {
-        return simulation.await(getUser(senderIndex).setMembership(roomId, getUser(targetIndex), membership));
+        return simulation.awaitResult(getUser(senderIndex).setMembership(roomId, getUser(targetIndex), membership));
     }
 
     EventId setJoinRule(String joinRule) {
-        return simulation.await(getUser(0)
+        return simulation.awaitResult(getUser(0)
                 .sendEvents(
                         roomId,
                         List.of(getUser(0)
@@ -79,10 +79,10 @@ record Fixture(Simulation simulation, RoomId roomId) {
     }
 
     /** Cuts the servers {@code indexes} off from all others. */
-    void split(int... indexes) {
+    void splitNetwork(int... indexes) {
         List<SimulatedServer> side = simulation.selectServers(indexes);
         getNetwork()
-                .cut(
+                .cutGroups(
                         side,
                         simulation.getServers().stream()
                                 .filter(server -> !side.contains(server))
@@ -90,7 +90,7 @@ record Fixture(Simulation simulation, RoomId roomId) {
     }
 
     /** Kills a server, applies {@code change} and starts it. */
-    void restart(int index, Consumer<SimulatedServer> change) {
+    void restartServer(int index, Consumer<SimulatedServer> change) {
         getServer(index).kill();
         change.accept(getServer(index));
         getServer(index).start();

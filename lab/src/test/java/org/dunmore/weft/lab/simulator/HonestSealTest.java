@@ -23,16 +23,16 @@ class HonestSealTest {
 
     HonestSealTest() {
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 400, 0);
-        fixture = Fixture.create(simulation, 2);
+        fixture = Fixture.createFixture(simulation, 2);
     }
 
     @Test
     void longSplitVoidsNothing() {
-        fixture.split(1);
+        fixture.splitNetwork(1);
         sendChatMessages();
         muteUser();
         simulation.runFor(1_800_000);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         assertAllShown();
         assertThat(hasSeal()).isFalse();
@@ -42,22 +42,22 @@ class HonestSealTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void slowBacklogOverShortContactsVoidsNothing(int writerIndex) {
-        fixture.split(1);
+        fixture.splitNetwork(1);
         sendChatMessages();
         for (int batch = 0; batch < 200; batch++) {
-            simulation.await(fixture.getUser(writerIndex).sendMessages(fixture.roomId(), 50, 1000));
+            simulation.awaitResult(fixture.getUser(writerIndex).sendMessages(fixture.roomId(), 50, 1000));
         }
         EventId demotion = muteUser();
         simulation.runFor(300_000);
         int contactCount = 0;
         for (; !fixture.hasEvent(1, demotion) || !fixture.hasEvent(0, confirmedIds.getLast()); contactCount++) {
             assertThat(contactCount).isLessThan(40);
-            fixture.getNetwork().heal();
+            fixture.getNetwork().healNetwork();
             simulation.runFor(25_000);
-            fixture.split(1);
+            fixture.splitNetwork(1);
             simulation.runFor(100_000);
         }
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         assertThat(contactCount).isGreaterThan(5);
         assertAllShown();
@@ -67,29 +67,30 @@ class HonestSealTest {
     @Test
     void restoreToBeforeAConfirmedDemotionVoidsNothing() {
         SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
-        fixture.split(1);
+        fixture.splitNetwork(1);
         muteUser();
         confirmedIds.add(fixture.sendMessage(1));
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         simulation.runFor(120_000);
-        fixture.split(1);
-        fixture.restart(1, server -> server.restoreDisk(snapshot));
+        fixture.splitNetwork(1);
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
         sendChatMessages();
         simulation.runFor(300_000);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         assertAllShown();
     }
 
     private EventId muteUser() {
-        return simulation.await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), -1)));
+        return simulation.awaitResult(
+                fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), -1)));
     }
 
     /** Sends a message at each interval, until one is refused. */
     private void sendChatMessages() {
         var _ = fixture.getUser(1).sendMessage(fixture.roomId()).thenAccept(eventId -> {
             confirmedIds.add(eventId);
-            simulation.schedule(CHAT_INTERVAL_MILLIS, this::sendChatMessages);
+            simulation.scheduleAction(CHAT_INTERVAL_MILLIS, this::sendChatMessages);
         });
     }
 

@@ -15,37 +15,38 @@ class JoinTest {
     /** A server without CPU time accepts TCP connections and does not finish TLS. */
     @Test
     void waitsForASourceWhoseHandshakesTimeOut() {
-        Fixture fixture = Fixture.create(simulation, 1);
+        Fixture fixture = Fixture.createFixture(simulation, 1);
         fixture.getServer(0).getProcess().setPaused(true);
-        fixture.restart(1, _ -> {});
-        simulation.schedule(35_000, () -> fixture.getServer(0).getProcess().setPaused(false));
+        fixture.restartServer(1, _ -> {});
+        simulation.scheduleAction(
+                35_000, () -> fixture.getServer(0).getProcess().setPaused(false));
 
-        fixture.awaitEvent(0, simulation.await(startJoin(fixture)));
+        fixture.awaitEvent(0, simulation.awaitResult(startJoin(fixture)));
     }
 
     @Test
     void outlastsAShortOutage() {
-        Fixture fixture = Fixture.create(simulation, 1);
-        fixture.split(1);
-        simulation.schedule(10_000, fixture.getNetwork()::heal);
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        fixture.splitNetwork(1);
+        simulation.scheduleAction(10_000, fixture.getNetwork()::healNetwork);
 
-        fixture.awaitEvent(0, simulation.await(startJoin(fixture)));
+        fixture.awaitEvent(0, simulation.awaitResult(startJoin(fixture)));
     }
 
     @Test
     void continuesOverAFlappingLinkForAsLongAsEventsArrive() {
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 400, 0);
-        Fixture fixture = Fixture.create(simulation, 1);
+        Fixture fixture = Fixture.createFixture(simulation, 1);
         for (int batch = 0; batch < 100; batch++) {
-            simulation.await(fixture.getUser(0).sendMessages(fixture.roomId(), 50, 1000));
+            simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 50, 1000));
         }
         CompletableFuture<EventId> join = startJoin(fixture);
         int contactCount = 0;
         for (; !join.isDone() && contactCount < 50; contactCount++) {
             simulation.runFor(15_000);
-            fixture.split(1);
+            fixture.splitNetwork(1);
             simulation.runFor(10_000);
-            fixture.getNetwork().heal();
+            fixture.getNetwork().healNetwork();
         }
 
         assertThat(join).isCompleted();
@@ -54,8 +55,8 @@ class JoinTest {
 
     @Test
     void failsWithinTwentySecondsInASplitAndSoDoTheJoinsBehindIt() {
-        Fixture fixture = Fixture.create(simulation, 1);
-        fixture.split(1);
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        fixture.splitNetwork(1);
         simulation.runFor(10_000);
         List<CompletableFuture<EventId>> joins = List.of(startJoin(fixture), startJoin(fixture));
         simulation.runFor(20_000);
@@ -68,7 +69,7 @@ class JoinTest {
     @Test
     void banDuringTheFetchEndsIt() {
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 400, 0);
-        Fixture fixture = Fixture.create(simulation, 1);
+        Fixture fixture = Fixture.createFixture(simulation, 1);
         fixture.sendMessages(0, 2000);
         CompletableFuture<EventId> join = startJoin(fixture);
         simulation.runFor(2000);
@@ -76,11 +77,11 @@ class JoinTest {
         fixture.setMembership(0, 1, "ban");
         EventId later = fixture.sendMessage(0);
 
-        assertThatThrownBy(() -> simulation.await(join)).cause().hasMessageContaining("may not join");
+        assertThatThrownBy(() -> simulation.awaitResult(join)).cause().hasMessageContaining("may not join");
         assertThat(fixture.hasEvent(1, later)).isFalse();
     }
 
     private static CompletableFuture<EventId> startJoin(Fixture fixture) {
-        return fixture.getUser(1).join(fixture.roomId(), fixture.getServer(0));
+        return fixture.getUser(1).joinRoom(fixture.roomId(), fixture.getServer(0));
     }
 }

@@ -28,8 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MembershipTest {
     @Test
     void removedServerIsServedOnlyItsRemovalsPast() {
-        Fixture fixture = Fixture.create(3);
-        fixture.split(2);
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.splitNetwork(2);
         fixture.sendMessages(1, 20);
         fixture.awaitConvergence(0, 1);
         EventId ban = fixture.setMembership(0, 2, "ban");
@@ -37,7 +37,7 @@ class MembershipTest {
         fixture.sendMessages(0, 20);
         fixture.sendMessages(1, 20);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitEvent(2, ban);
         fixture.sendMessage(0);
         fixture.simulation().runFor(120_000);
@@ -49,14 +49,14 @@ class MembershipTest {
 
     @Test
     void relayTellsRemovedServerWhileRemoverIsDown() {
-        Fixture fixture = Fixture.create(3);
-        fixture.split(2);
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.splitNetwork(2);
         EventId kick = fixture.setMembership(0, 2, "leave");
         fixture.awaitEvent(1, kick);
         EventId later = fixture.sendMessage(1);
         fixture.getServer(0).cutPower();
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitEvent(2, kick);
         fixture.simulation().runFor(60_000);
 
@@ -65,17 +65,17 @@ class MembershipTest {
 
     @Test
     void serverLearnsThatResolutionDroppedItsJoin() {
-        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
-        fixture.split(0);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        fixture.splitNetwork(0);
         EventId joinRule = fixture.setJoinRule("invite");
         EventId later = fixture.sendMessage(0);
-        fixture.simulation().await(fixture.getUser(2).join(fixture.roomId(), fixture.getServer(1)));
+        fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(1)));
         fixture.awaitConvergence(1, 2);
-        fixture.getNetwork().heal();
-        fixture.split(2);
+        fixture.getNetwork().healNetwork();
+        fixture.splitNetwork(2);
         fixture.awaitConvergence(0, 1);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitEvent(2, joinRule);
         fixture.simulation().runFor(60_000);
 
@@ -85,7 +85,7 @@ class MembershipTest {
 
     @Test
     void serverWithoutRightCannotRead() {
-        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         fixture.setJoinRule("invite");
         fixture.awaitConvergence(0, 1);
         List<Message> received = new ArrayList<>();
@@ -108,14 +108,14 @@ class MembershipTest {
 
     @Test
     void lastUsersLeaveDuringSplitSurvivesRestartAndArrives() {
-        Fixture fixture = Fixture.create(3);
-        fixture.split(2);
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.splitNetwork(2);
         EventId message = fixture.sendMessage(2);
-        EventId leave = fixture.simulation().await(fixture.getUser(2).leave(fixture.roomId()));
-        fixture.restart(2, _ -> {});
+        EventId leave = fixture.simulation().awaitResult(fixture.getUser(2).leaveRoom(fixture.roomId()));
+        fixture.restartServer(2, _ -> {});
         fixture.simulation().runFor(300_000);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitEvent(0, leave);
         fixture.awaitConvergence(0, 1);
 
@@ -125,22 +125,22 @@ class MembershipTest {
 
     @Test
     void inviteAcrossSplitIsDelayedAndThenAdmits() {
-        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         fixture.setJoinRule("invite");
-        fixture.split(2);
+        fixture.splitNetwork(2);
         EventId invite = fixture.setMembership(0, 2, "invite");
-        fixture.restart(0, _ -> {});
+        fixture.restartServer(0, _ -> {});
         fixture.simulation().runFor(300_000);
         Supplier<List<RoomGateway.RemoteInvite>> invites = () ->
                 fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id());
         assertThat(invites.get()).isEmpty();
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.simulation().runUntil(() -> !invites.get().isEmpty(), Simulation.CONVERGENCE_MILLIS, () -> "no invite");
         assertThat(invites.get()).extracting(RoomGateway.RemoteInvite::eventId).containsExactly(invite);
         assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
 
-        fixture.simulation().await(fixture.getUser(2).join(fixture.roomId()));
+        fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
         fixture.awaitConvergence(0, 1, 2);
         assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
     }
@@ -150,8 +150,8 @@ class MembershipTest {
         Simulation simulation = new Simulation(1, 2);
         simulation.disableEventChecks();
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 50, 0);
-        Fixture fixture = Fixture.create(simulation, 1);
-        simulation.await(fixture.getUser(0).sendMessages(fixture.roomId(), 20_000, 100));
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 20_000, 100));
         fixture.setMembership(0, 1, "invite");
 
         CompletableFuture<Void> fetch = fixture.getServer(1)
@@ -161,36 +161,36 @@ class MembershipTest {
                         fixture.getUser(1).id(),
                         List.of(fixture.getServer(0).getName()));
 
-        assertThatThrownBy(() -> simulation.await(fetch)).cause().hasMessageContaining("has over 5000 events");
+        assertThatThrownBy(() -> simulation.awaitResult(fetch)).cause().hasMessageContaining("has over 5000 events");
         simulation.runFor(60_000);
         assertThat(fixture.getServer(1).getRoom(fixture.roomId()).getLength()).isBetween(5000, 15_000);
     }
 
     @Test
     void inviteIsWithdrawnAfterAnUndeliveredSecondInvite() {
-        Fixture fixture = Fixture.create(new Simulation(1, 3), 2);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         Supplier<List<RoomGateway.RemoteInvite>> invites = () ->
                 fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id());
         fixture.setMembership(0, 2, "invite");
         fixture.simulation().runUntil(() -> !invites.get().isEmpty(), 10_000, () -> "no invite");
-        fixture.split(2);
+        fixture.splitNetwork(2);
         fixture.awaitConvergence(0, 1);
         fixture.setMembership(1, 2, "invite");
         fixture.simulation().runFor(30_000);
         fixture.setMembership(0, 2, "leave");
         fixture.simulation().runFor(30_000);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
         assertThat(invites.get()).isEmpty();
     }
 
     @Test
     void inviteCarriesNoRedactedState() {
-        Fixture fixture = Fixture.create(new Simulation(1, 2), 1);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
         SimulatedUser creator = fixture.getUser(0);
         Function<EventBody, EventId> sender =
-                body -> fixture.simulation().await(creator.sendEvents(fixture.roomId(), List.of(body)));
+                body -> fixture.simulation().awaitResult(creator.sendEvents(fixture.roomId(), List.of(body)));
         var _ = sender.apply(creator.createBody("m.room.name", "", "{\"name\":\"kept name\"}"));
         EventId topic = sender.apply(creator.createBody("m.room.topic", "", "{\"topic\":\"redacted topic\"}"));
         var _ = sender.apply(creator.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + topic + "\"}"));
@@ -210,24 +210,24 @@ class MembershipTest {
     /** Each server regards the other as removed, so only the direct offers of the kicks connect them. */
     @Test
     void mutualKicksEndInOneState() {
-        Fixture fixture = Fixture.create(3);
+        Fixture fixture = Fixture.createFixture(3);
         SimulatedUser firstModerator = fixture.getUser(1);
         SimulatedUser secondModerator = fixture.getUser(2);
         fixture.simulation()
-                .await(fixture.getUser(0)
+                .awaitResult(fixture.getUser(0)
                         .setPowerLevels(fixture.roomId(), Map.of(firstModerator, 60, secondModerator, 50)));
         fixture.awaitConvergence(0, 1, 2);
-        fixture.split(1);
+        fixture.splitNetwork(1);
         fixture.awaitEvent(
                 2,
                 fixture.simulation()
-                        .await(fixture.getUser(0)
+                        .awaitResult(fixture.getUser(0)
                                 .setPowerLevels(fixture.roomId(), Map.of(firstModerator, 50, secondModerator, 60))));
         fixture.getServer(0).cutPower();
         EventId firstKick = fixture.setMembership(1, 2, "leave");
         EventId secondKick = fixture.setMembership(2, 1, "leave");
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(1, 2);
 
         assertThat(fixture.listEventIds(1)).contains(firstKick, secondKick);
@@ -239,27 +239,28 @@ class MembershipTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 2", "1, 2"})
     void concurrentBansAndDemotionsEndInOneStateAndHistory(int firstIndex, int secondIndex) {
-        Fixture fixture = Fixture.create(3);
+        Fixture fixture = Fixture.createFixture(3);
         Simulation simulation = fixture.simulation();
         RoomId roomId = fixture.roomId();
         SimulatedUser firstTarget = fixture.getServer(0).getUser("target");
         SimulatedUser secondTarget = fixture.getServer(1).getUser("target");
-        simulation.await(firstTarget.join(roomId));
-        simulation.await(secondTarget.join(roomId));
-        simulation.await(
+        simulation.awaitResult(firstTarget.joinRoom(roomId));
+        simulation.awaitResult(secondTarget.joinRoom(roomId));
+        simulation.awaitResult(
                 fixture.getUser(0).setPowerLevels(roomId, Map.of(fixture.getUser(1), 50, fixture.getUser(2), 50)));
         fixture.awaitConvergence(0, 1, 2);
-        fixture.split(0);
-        fixture.split(1);
-        simulation.await(fixture.getUser(0).setPowerLevels(roomId, Map.of(fixture.getUser(2), 50)));
-        simulation.await(fixture.getUser(1).setMembership(roomId, firstTarget, "ban"));
-        simulation.await(fixture.getUser(2).setMembership(roomId, secondTarget, "ban"));
+        fixture.splitNetwork(0);
+        fixture.splitNetwork(1);
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(roomId, Map.of(fixture.getUser(2), 50)));
+        simulation.awaitResult(fixture.getUser(1).setMembership(roomId, firstTarget, "ban"));
+        simulation.awaitResult(fixture.getUser(2).setMembership(roomId, secondTarget, "ban"));
         List<EventId> messages = List.of(
-                simulation.await(firstTarget.sendMessage(roomId)), simulation.await(secondTarget.sendMessage(roomId)));
-        fixture.getNetwork().heal(simulation.selectServers(firstIndex), simulation.selectServers(secondIndex));
+                simulation.awaitResult(firstTarget.sendMessage(roomId)),
+                simulation.awaitResult(secondTarget.sendMessage(roomId)));
+        fixture.getNetwork().healNetwork(simulation.selectServers(firstIndex), simulation.selectServers(secondIndex));
         fixture.awaitConvergence(firstIndex, secondIndex);
         fixture.sendMessage(secondIndex);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         // This also compares the servers' states, and their shown events in order.
         fixture.awaitConvergence(0, 1, 2);
@@ -274,21 +275,21 @@ class MembershipTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 2", "1, 2"})
     void stateIsIndependentOfArrivalOrder(int firstIndex, int secondIndex) {
-        Fixture fixture = Fixture.create(3);
+        Fixture fixture = Fixture.createFixture(3);
         Simulation simulation = fixture.simulation();
         SimulatedUser departing = fixture.getServer(1).getUser("departing");
-        simulation.await(departing.join(fixture.roomId()));
+        simulation.awaitResult(departing.joinRoom(fixture.roomId()));
         fixture.awaitConvergence(0, 1, 2);
-        fixture.split(0);
-        fixture.split(1);
-        simulation.await(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 100)));
-        simulation.await(departing.leave(fixture.roomId()));
+        fixture.splitNetwork(0);
+        fixture.splitNetwork(1);
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 100)));
+        simulation.awaitResult(departing.leaveRoom(fixture.roomId()));
         fixture.sendMessages(2, 5);
 
-        fixture.getNetwork().heal(simulation.selectServers(firstIndex), simulation.selectServers(secondIndex));
+        fixture.getNetwork().healNetwork(simulation.selectServers(firstIndex), simulation.selectServers(secondIndex));
         fixture.awaitConvergence(firstIndex, secondIndex);
         fixture.sendMessage(secondIndex);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 2);
 
         assertThat(fixture.getRoom(2).getCurrentState().getMembership(departing.id()))
@@ -298,8 +299,8 @@ class MembershipTest {
     }
 
     private static void assertRefused(Fixture fixture, int index) {
-        assertThatThrownBy(() ->
-                        fixture.simulation().await(fixture.getUser(index).join(fixture.roomId(), fixture.getServer(0))))
+        assertThatThrownBy(() -> fixture.simulation()
+                        .awaitResult(fixture.getUser(index).joinRoom(fixture.roomId(), fixture.getServer(0))))
                 .cause()
                 .isInstanceOfSatisfying(
                         RemoteFailureException.class,

@@ -31,8 +31,8 @@ class RandomRunTest {
         List<String> trace = new ArrayList<>();
         simulation.setTraceOutput(trace::add);
         simulation.addFrameListener((source, target, frame) ->
-                simulation.trace(() -> source + " " + target + " " + Arrays.hashCode(frame)));
-        run.run();
+                simulation.writeTrace(() -> source + " " + target + " " + Arrays.hashCode(frame)));
+        run.runSeed();
         return trace;
     }
 }

@@ -26,21 +26,21 @@ class RemovalTest {
             simulation.getServer(REMOVED_INDEX).setMetered(true);
             simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(2)));
             simulation.selectServers(0, 1).forEach(server -> server.setMetered(true));
-            Fixture fixture = Fixture.create(simulation, SERVER_COUNT);
+            Fixture fixture = Fixture.createFixture(simulation, SERVER_COUNT);
             fixture.getServer(REMOVED_INDEX).cutPower();
-            fixture.split(0, 1);
+            fixture.splitNetwork(0, 1);
             EventId kick = fixture.setMembership(0, REMOVED_INDEX, "leave");
             fixture.awaitEvent(1, kick);
             EventId later = fixture.sendMessage(0);
             fixture.awaitEvent(1, later);
-            fixture.getNetwork().heal();
+            fixture.getNetwork().healNetwork();
             simulation.awaitConvergence(fixture.roomId(), members);
-            fixture.getNetwork().cut(simulation.selectServers(0), simulation.selectServers(REMOVED_INDEX));
+            fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(REMOVED_INDEX));
             fixture.getServer(REMOVED_INDEX).start();
             if (!isWriterDown) {
                 // The writer's own offer cannot reach a server behind NAT.
-                fixture.restart(REMOVED_INDEX, server -> server.setBehindNat(true));
-                fixture.getNetwork().heal();
+                fixture.restartServer(REMOVED_INDEX, server -> server.setBehindNat(true));
+                fixture.getNetwork().healNetwork();
                 fixture.getServer(1).cutPower();
             }
 
@@ -57,15 +57,15 @@ class RemovalTest {
         simulation.getServer(2).setBehindNat(true);
         simulation.getServer(2).setMetered(true);
         simulation.getServer(2).setSeeds(simulation.selectServers(3));
-        Fixture fixture = Fixture.create(simulation, 3);
-        fixture.split(2);
-        EventId leave = simulation.await(fixture.getUser(2).leave(fixture.roomId()));
-        fixture.restart(2, server -> {
+        Fixture fixture = Fixture.createFixture(simulation, 3);
+        fixture.splitNetwork(2);
+        EventId leave = simulation.awaitResult(fixture.getUser(2).leaveRoom(fixture.roomId()));
+        fixture.restartServer(2, server -> {
             if (replacesKey) {
                 server.replaceKey();
             }
         });
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         fixture.awaitEvent(0, leave);
     }

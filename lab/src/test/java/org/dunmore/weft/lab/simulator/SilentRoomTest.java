@@ -12,14 +12,14 @@ class SilentRoomTest {
     /** Row 1: missed events arrive although nobody posts again. */
     @Test
     void convergesAfterFiveMinutesOfDroppedPackets() {
-        Fixture fixture = Fixture.create(4);
-        fixture.split(0, 1);
+        Fixture fixture = Fixture.createFixture(4);
+        fixture.splitNetwork(0, 1);
         EventId first = fixture.sendMessages(0, 500);
         EventId second = fixture.sendMessage(3);
         fixture.simulation().runFor(300_000);
         assertThat(fixture.hasEvent(2, first)).isFalse();
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 2, 3);
 
         assertThat(fixture.listEventIds(1)).contains(first, second);
@@ -28,14 +28,14 @@ class SilentRoomTest {
     /** Rows 1 and 18: a relay delivers the events of an origin that is down, and the receiver verifies them. */
     @Test
     void convergesThroughRelayWithOriginDown() {
-        Fixture fixture = Fixture.create(3);
-        fixture.split(2);
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.splitNetwork(2);
         EventId eventId = fixture.sendMessages(0, 300);
         fixture.awaitEvent(1, eventId);
         fixture.getServer(0).cutPower();
         fixture.simulation().runFor(300_000);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(1, 2);
 
         assertThat(fixture.hasEvent(2, eventId)).isTrue();
@@ -45,13 +45,13 @@ class SilentRoomTest {
     @Test
     void verifiesEventsOfServerThatItNeverReached() {
         Simulation simulation = new Simulation(1, 3);
-        simulation.getNetwork().cut(simulation.selectServers(1), simulation.selectServers(2));
-        Fixture fixture = Fixture.create(simulation, 2);
+        simulation.getNetwork().cutGroups(simulation.selectServers(1), simulation.selectServers(2));
+        Fixture fixture = Fixture.createFixture(simulation, 2);
         EventId eventId = fixture.sendMessages(1, 10);
         fixture.awaitEvent(0, eventId);
         fixture.getServer(1).cutPower();
 
-        simulation.await(fixture.getUser(2).join(fixture.roomId(), fixture.getServer(0)));
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
 
         assertThat(fixture.hasEvent(2, eventId)).isTrue();
         assertThat(simulation.getNetwork().countBytes(simulation.selectServers(1), simulation.selectServers(2)))
@@ -61,17 +61,17 @@ class SilentRoomTest {
     /** Row 2: a peer that has only relayed a gap with state changes suffices, because state derives from events. */
     @Test
     void derivesStateAtGapFromAnyCompletePeer() {
-        Fixture fixture = Fixture.create(new Simulation(1, 4), 3);
-        fixture.split(2);
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 4), 3);
+        fixture.splitNetwork(2);
         fixture.setJoinRule("invite");
         fixture.setMembership(0, 3, "invite");
-        fixture.simulation().await(fixture.getUser(3).join(fixture.roomId(), fixture.getServer(0)));
+        fixture.simulation().awaitResult(fixture.getUser(3).joinRoom(fixture.roomId(), fixture.getServer(0)));
         EventId eventId = fixture.sendMessages(3, 20);
         fixture.awaitConvergence(0, 1, 3);
         fixture.getServer(0).cutPower();
         fixture.getServer(3).cutPower();
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(1, 2);
 
         Room room = fixture.getRoom(2);
@@ -83,22 +83,22 @@ class SilentRoomTest {
     /** Row 3: no backoff grows with the length of an outage. */
     @Test
     void resumesAfterSixHourOutage() {
-        Fixture fixture = Fixture.create(2);
-        fixture.split(0);
+        Fixture fixture = Fixture.createFixture(2);
+        fixture.splitNetwork(0);
         EventId eventId = fixture.sendMessage(0);
         fixture.simulation().runFor(6 * 3_600_000);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         assertThat(fixture.awaitEvent(1, eventId)).isLessThan(10_000);
     }
 
     @Test
     void convergesAlongChainOfMembers() {
-        Fixture fixture = Fixture.create(5);
+        Fixture fixture = Fixture.createFixture(5);
         for (int index = 0; index < 3; index++) {
             fixture.getNetwork()
-                    .cut(
+                    .cutGroups(
                             fixture.simulation().selectServers(index),
                             fixture.simulation().getServers().subList(index + 2, 5));
         }

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 
 /** Packs that a server stores as its log grows, and serves without encoding them again. */
 class StoredPackTest {
-    private final Fixture fixture = Fixture.create(3);
+    private final Fixture fixture = Fixture.createFixture(3);
 
     @Test
     void gapIsServedFromStoredPacksAfterPowerLoss() {
-        fixture.split(0);
+        fixture.splitNetwork(0);
         fixture.sendMessages(0, 13_000);
         fixture.simulation().runFor(1000);
         fixture.sendMessage(0);
@@ -24,7 +24,7 @@ class StoredPackTest {
 
         fixture.getServer(0).cutPower();
         fixture.getServer(0).start();
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 2);
 
         // The first pack includes the joins, which the receivers hold.
@@ -37,13 +37,13 @@ class StoredPackTest {
     void partlyHeldPackIsNotSentAgain() {
         fixture.sendMessages(0, 4000);
         fixture.awaitConvergence(0, 1, 2);
-        fixture.split(0);
+        fixture.splitNetwork(0);
         fixture.sendMessages(0, 300);
         fixture.simulation().runFor(20_000);
         assertThat(listStoredPacks(0)).hasSize(1);
         long startBytes = countCutBytes();
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 2);
 
         assertThat(countCutBytes() - startBytes).isLessThan(listStoredPacks(0).getFirst().length / 2);
@@ -51,7 +51,7 @@ class StoredPackTest {
 
     @Test
     void removedServerIsNotServedStoredPacks() {
-        fixture.split(2);
+        fixture.splitNetwork(2);
         fixture.sendMessages(0, 9000);
         EventId banId = fixture.setMembership(0, 2, "ban");
         int lengthAfterBan = fixture.getRoom(0).getLength();
@@ -59,7 +59,7 @@ class StoredPackTest {
         fixture.simulation().runFor(1000);
         assertThat(listStoredPacks(0)).hasSize(4);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitEvent(2, banId);
         fixture.simulation().runFor(30_000);
 
@@ -68,7 +68,7 @@ class StoredPackTest {
 
     @Test
     void historyWithoutPacksIsServedAndNotEncodedAfterStart() {
-        fixture.split(0);
+        fixture.splitNetwork(0);
         fixture.sendMessages(0, 9000);
         fixture.simulation().runFor(1000);
         KeyValueStore disk = fixture.getServer(0).getProcess().disk;
@@ -78,9 +78,9 @@ class StoredPackTest {
         keys.forEach(disk::delete);
         fixture.sendMessage(0);
 
-        fixture.restart(0, _ -> {});
+        fixture.restartServer(0, _ -> {});
         fixture.sendMessage(0);
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 2);
 
         assertThat(keys).hasSize(4);
@@ -91,12 +91,12 @@ class StoredPackTest {
     void largePacksOfSeveralRoomsArriveTogether() {
         Simulation simulation = fixture.simulation();
         Fixture other = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
-        fixture.split(0);
+        fixture.splitNetwork(0);
         fixture.sendMessages(1, 9000);
         other.sendMessages(2, 9000);
         simulation.runFor(20_000);
 
-        fixture.getNetwork().heal();
+        fixture.getNetwork().healNetwork();
 
         fixture.awaitConvergence(0, 1, 2);
         other.awaitConvergence(0, 1, 2);

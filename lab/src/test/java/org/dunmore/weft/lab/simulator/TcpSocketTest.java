@@ -51,11 +51,11 @@ class TcpSocketTest {
     @Test
     void staysSilentAfterLongCutUntilRetransmission() {
         connect(2_000_000, 0);
-        network.isolate(simulation.getServer(0));
+        network.isolateServer(simulation.getServer(0));
         writeRecords(1);
         simulation.runFor(300_000);
 
-        network.heal();
+        network.healNetwork();
 
         assertThat(simulation.runUntil(() -> !receiver.records.isEmpty(), 121_000, () -> "no record"))
                 .isGreaterThan(10_000);
@@ -64,9 +64,9 @@ class TcpSocketTest {
     @Test
     void lostResetLeavesConnectionHalfOpenUntilNextWrite() {
         connect(2_000_000, 0);
-        network.isolate(simulation.getServer(0));
+        network.isolateServer(simulation.getServer(0));
         receiver.socket.close(true);
-        network.heal();
+        network.healNetwork();
         simulation.runFor(60_000);
         assertThat(sender.reset).isFalse();
 

@@ -15,13 +15,13 @@ record AccountEndpoints(Accounts accounts, RegistrationTokens tokens, String ser
     private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
 
     Response listUsers() {
-        return Response.json(Map.of("user_ids", accounts.listUserIds()));
+        return Response.fromJson(Map.of("user_ids", accounts.listUserIds()));
     }
 
     CompletableFuture<Response> createUser(Request request) {
         JsonFields body = JsonFields.parseBody(request);
         return accounts.createUser(getUsername(body), body.getString("password"))
-                .thenApply(userId -> Response.json(Map.of("user_id", userId)));
+                .thenApply(userId -> Response.fromJson(Map.of("user_id", userId)));
     }
 
     CompletableFuture<Response> resetPassword(Request request) {
@@ -33,12 +33,12 @@ record AccountEndpoints(Accounts accounts, RegistrationTokens tokens, String ser
     Response createToken(Request request) {
         JsonFields body = JsonFields.parseOptionalBody(request);
         long lifetimeMillis = TimeUnit.HOURS.toMillis(body.getCount("lifetime_hours", DEFAULT_TOKEN_HOURS));
-        return Response.json(Map.of("token", tokens.createToken(body.getCount("use_count", 1), lifetimeMillis)));
+        return Response.fromJson(Map.of("token", tokens.createToken(body.getCount("use_count", 1), lifetimeMillis)));
     }
 
     Response deleteToken(Request request) {
         if (!tokens.deleteToken(JsonFields.parseBody(request).getString("token"))) {
-            throw MatrixException.notFound("no such registration token");
+            throw MatrixException.createNotFoundError("no such registration token");
         }
         return Response.EMPTY_OBJECT;
     }

@@ -49,11 +49,12 @@ public final class AdminApi {
         api.addRoute(
                 "GET",
                 "/status",
-                _ -> Response.json(ServerStatus.MAPPER.writeValueAsBytes(ServerStatus.collect(context, clock))));
-        api.addPage("/", _ -> StatusPage.renderOverview(ServerStatus.collect(context, clock)));
+                _ -> Response.fromJson(
+                        ServerStatus.MAPPER.writeValueAsBytes(ServerStatus.collectStatus(context, clock))));
+        api.addPage("/", _ -> StatusPage.renderOverview(ServerStatus.collectStatus(context, clock)));
         api.addPage("/rooms/{roomId}", request -> StatusPage.renderRoom(rooms.findRoom(request)));
-        api.router.add("GET", "/status.css", _ -> StatusPage.loadStyleSheet());
-        api.router.add("GET", "/metrics", _ -> new Metrics(context).renderResponse());
+        api.router.addRoute("GET", "/status.css", _ -> StatusPage.loadStyleSheet());
+        api.router.addRoute("GET", "/metrics", _ -> new Metrics(context).renderResponse());
         return api.router;
     }
 
@@ -64,20 +65,20 @@ public final class AdminApi {
             Revocation revocation = Revocation.read(reader);
             reader.requireEnd();
             node.addRevocation(revocation);
-            return Response.json(Map.of("key", revocation.key().toString()));
+            return Response.fromJson(Map.of("key", revocation.key().toString()));
         } catch (MalformedDataException | IllegalArgumentException e) {
-            throw MatrixException.invalidParameter("invalid revocation: " + e.getMessage());
+            throw MatrixException.createInvalidParameterError("invalid revocation: " + e.getMessage());
         }
     }
 
     /** A browser sends Basic credentials with any request, so only pages, which change nothing, accept them. */
     private void addPage(String path, Router.Handler handler) {
-        router.add(
+        router.addRoute(
                 "GET",
                 path,
                 request -> MessageDigest.isEqual(decodeBasicPassword(request), token)
-                        ? handler.handle(request)
-                        : Response.of(
+                        ? handler.handleRequest(request)
+                        : Response.fromBytes(
                                         "text/plain",
                                         "Log in with any user name, and the content of admin.token_file as the password.\n"
                                                 .getBytes(UTF_8))
@@ -97,15 +98,15 @@ public final class AdminApi {
     }
 
     private void addRoute(String method, String path, Router.Handler handler) {
-        addAsyncRoute(method, path, request -> CompletableFuture.completedFuture(handler.handle(request)));
+        addAsyncRoute(method, path, request -> CompletableFuture.completedFuture(handler.handleRequest(request)));
     }
 
     private void addAsyncRoute(String method, String path, Router.AsyncHandler handler) {
-        router.addAsync(method, PATH_PREFIX + path, request -> {
+        router.addAsyncRoute(method, PATH_PREFIX + path, request -> {
             if (!MessageDigest.isEqual(request.getAccessToken().getBytes(UTF_8), token)) {
                 throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the token is not the content of admin.token_file");
             }
-            return handler.handle(request);
+            return handler.handleRequest(request);
         });
     }
 }

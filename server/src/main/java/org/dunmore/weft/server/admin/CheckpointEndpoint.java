@@ -28,6 +28,6 @@ record CheckpointEndpoint(AdminContext context) {
                     "M_UNKNOWN",
                     String.valueOf(requireNonNull(failure.getCause()).getMessage()));
         }
-        return Response.json(Map.of("name", String.valueOf(directory.getFileName())));
+        return Response.fromJson(Map.of("name", String.valueOf(directory.getFileName())));
     }
 }

@@ -96,7 +96,7 @@ final class Metrics {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+        return Response.fromBytes(PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
     }
 
     private void addGauge(String name, String help, long value) {

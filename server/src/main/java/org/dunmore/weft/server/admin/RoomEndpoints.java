@@ -17,21 +17,21 @@ record RoomEndpoints(RoomRegistry rooms, byte[] rootCertificate) {
         Room room = findRoom(request);
         ObjectNode summary = Json.MAPPER.createObjectNode().put("event_count", room.getLength());
         room.getTipIds().stream().map(EventId::toString).forEach(summary.putArray("tips")::add);
-        return Response.json(summary.put("events_digest", HexFormat.of().formatHex(room.computeEventsDigest()))
+        return Response.fromJson(summary.put("events_digest", HexFormat.of().formatHex(room.computeEventsDigest()))
                 .put(
                         "state_digest",
                         HexFormat.of().formatHex(room.getCurrentState().computeDigest())));
     }
 
     Response exportRoom(Request request) {
-        return Response.stream("application/jsonl", new RoomExport(findRoom(request), rootCertificate));
+        return Response.fromChunks("application/jsonl", new RoomExport(findRoom(request), rootCertificate));
     }
 
     Room findRoom(Request request) {
         RoomId roomId = request.parsePathParameter("roomId", RoomId::parse);
         Room room = rooms.findRoom(roomId);
         if (room == null) {
-            throw MatrixException.notFound("this server holds no event of room " + roomId);
+            throw MatrixException.createNotFoundError("this server holds no event of room " + roomId);
         }
         return room;
     }

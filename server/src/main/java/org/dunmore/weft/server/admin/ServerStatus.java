@@ -32,7 +32,7 @@ public record ServerStatus(
 
     private static final int MAX_NAME_LENGTH = 80;
 
-    static ServerStatus collect(AdminContext context, ClockMonitor clock) {
+    static ServerStatus collectStatus(AdminContext context, ClockMonitor clock) {
         Node node = context.node();
         List<PeerStatus> peers = node.getPeerStatuses();
         Stream<ThrottleRow> throttledPeers = peers.stream()

@@ -86,7 +86,7 @@ final class StatusPage {
 
     static Response loadStyleSheet() {
         try (InputStream stream = StatusPage.class.getResourceAsStream("status.css")) {
-            return Response.of("text/css", stream.readAllBytes());
+            return Response.fromBytes("text/css", stream.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -149,7 +149,7 @@ final class StatusPage {
                 <title>{} - Weft status</title><h1><bdi>{}</bdi></h1>
                 {}</html>
                 """, REFRESH_SECONDS, title, title, body);
-        return Response.of("text/html; charset=utf-8", page.toBytes())
+        return Response.fromBytes("text/html; charset=utf-8", page.toBytes())
                 .withHeader("content-security-policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'");
     }
 }

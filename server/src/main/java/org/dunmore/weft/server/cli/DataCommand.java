@@ -33,12 +33,12 @@ abstract class DataCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
-        spec.commandLine().getOut().println(execute(configOption.loadConfig()));
+        spec.commandLine().getOut().println(executeCommand(configOption.loadConfig()));
         return 0;
     }
 
     /** Returns the message for the operator. */
-    abstract String execute(ServerConfig config) throws IOException;
+    abstract String executeCommand(ServerConfig config) throws IOException;
 
     private static String verifyDirectory(Path directory, ServerConfig config) {
         TrustRoot trustRoot = PemFiles.readTrustRoot(config);
@@ -56,7 +56,7 @@ abstract class DataCommand implements Callable<Integer> {
     @Command(name = "verify", description = "Checks every checksum, hash, signature and verdict of a stopped server.")
     static final class Verify extends DataCommand {
         @Override
-        String execute(ServerConfig config) {
+        String executeCommand(ServerConfig config) {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             return "Verified " + verifyDirectory(config.dataDirectory(), config);
         }
@@ -68,7 +68,7 @@ abstract class DataCommand implements Callable<Integer> {
         Path target;
 
         @Override
-        String execute(ServerConfig config) throws IOException {
+        String executeCommand(ServerConfig config) throws IOException {
             TextFiles.requireAbsent(target);
             if (target.toAbsolutePath().normalize().startsWith(config.dataDirectory())) {
                 throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
@@ -107,8 +107,8 @@ abstract class DataCommand implements Callable<Integer> {
         Path source;
 
         @Override
-        String execute(ServerConfig config) throws IOException {
-            if (!Database.exists(source)) {
+        String executeCommand(ServerConfig config) throws IOException {
+            if (!Database.hasDatabase(source)) {
                 throw new ConfigException(source + " is not a directory from \"weft backup\"");
             }
             // A symbolic link, such as to a larger disk, must keep leading to the data.

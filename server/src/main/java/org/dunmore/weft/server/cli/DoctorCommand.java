@@ -53,7 +53,7 @@ final class DoctorCommand implements Callable<Integer> {
         ServerConfig config = configOption.loadConfig();
         ServerSetup setup = ServerSetup.load(config, new SystemTime());
         ServerCertificate certificate = setup.identity().certificate();
-        report(
+        printFinding(
                 Level.OK,
                 "certificate",
                 certificate.name() + ", generation " + certificate.generation() + ", signed by root key "
@@ -64,10 +64,10 @@ final class DoctorCommand implements Callable<Integer> {
             ServerStatus status = ServerStatus.MAPPER.treeToValue(
                     JsonClient.forAdminApi(config).get("/status"), ServerStatus.class);
             if (!status.serverName().equals(certificate.name()) || status.generation() != certificate.generation()) {
-                report(Level.WARNING, "certificate", "the running server uses another certificate; restart it");
+                printFinding(Level.WARNING, "certificate", "the running server uses another certificate; restart it");
             }
             if (!status.keyCurrent()) {
-                report(
+                printFinding(
                         Level.ERROR,
                         "certificate",
                         "the key of generation " + status.generation()
@@ -77,7 +77,7 @@ final class DoctorCommand implements Callable<Integer> {
             checkClock(status.clockOffsetMs());
             checkPeers(status, config.federation().seeds());
         } catch (ConfigException e) {
-            report(Level.ERROR, "server", String.valueOf(e.getMessage()));
+            printFinding(Level.ERROR, "server", String.valueOf(e.getMessage()));
         }
         return hasError ? 1 : 0;
     }
@@ -92,16 +92,16 @@ final class DoctorCommand implements Callable<Integer> {
         for (Path file : files) {
             if (PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
                     .endsWith("------")) {
-                report(Level.OK, "secrets", "only its owner can read " + file);
+                printFinding(Level.OK, "secrets", "only its owner can read " + file);
             } else {
-                report(Level.ERROR, "secrets", "other users have access to " + file + "; run chmod 600 on it");
+                printFinding(Level.ERROR, "secrets", "other users have access to " + file + "; run chmod 600 on it");
             }
         }
     }
 
     private void checkListeners(ServerConfig config) {
         if (!config.admin().listen().getAddress().isLoopbackAddress()) {
-            report(
+            printFinding(
                     Level.WARNING,
                     "admin API",
                     "admin.listen is not a loopback address, so the token travels unencrypted");
@@ -110,12 +110,15 @@ final class DoctorCommand implements Callable<Integer> {
         if (tls != null) {
             checkHttpsExpiry(HttpsCredentials.read(tls));
         } else if (!config.client().listen().getAddress().isLoopbackAddress()) {
-            report(Level.WARNING, "clients", "client.tls_certificate_file is not set, so passwords travel unencrypted");
+            printFinding(
+                    Level.WARNING,
+                    "clients",
+                    "client.tls_certificate_file is not set, so passwords travel unencrypted");
         }
         if (TcpOptions.isBbrAvailable()) {
-            report(Level.OK, "congestion", "BBR is available");
+            printFinding(Level.OK, "congestion", "BBR is available");
         } else {
-            report(
+            printFinding(
                     Level.WARNING,
                     "congestion",
                     "BBR is unavailable, so lossy links are slow; as root, run"
@@ -127,9 +130,9 @@ final class DoctorCommand implements Callable<Integer> {
         Instant expiry = credentials.chain().getFirst().getNotAfter().toInstant();
         Duration remaining = Duration.between(Instant.now(), expiry);
         if (remaining.isNegative()) {
-            report(Level.ERROR, "clients", "the HTTPS certificate expired at " + expiry);
+            printFinding(Level.ERROR, "clients", "the HTTPS certificate expired at " + expiry);
         } else {
-            report(
+            printFinding(
                     remaining.toDays() < HTTPS_WARNING_DAYS ? Level.WARNING : Level.OK,
                     "clients",
                     "the HTTPS certificate expires at " + expiry);
@@ -139,9 +142,9 @@ final class DoctorCommand implements Callable<Integer> {
     private void checkDisk(ServerStatus status) {
         String free = (status.diskFreeBytes() >> 20) + " MiB free";
         if (status.storageAvailable()) {
-            report(status.diskFreeBytes() < LOW_DISK_BYTES ? Level.WARNING : Level.OK, "disk", free);
+            printFinding(status.diskFreeBytes() < LOW_DISK_BYTES ? Level.WARNING : Level.OK, "disk", free);
         } else {
-            report(
+            printFinding(
                     Level.ERROR,
                     "disk",
                     free + "; messages are refused until " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB are free");
@@ -150,31 +153,32 @@ final class DoctorCommand implements Callable<Integer> {
 
     private void checkClock(@Nullable Long offsetMillis) {
         if (offsetMillis == null) {
-            report(Level.OK, "clock", "not compared: no event has arrived from another server in the last 10 minutes");
+            printFinding(
+                    Level.OK, "clock", "not compared: no event has arrived from another server in the last 10 minutes");
         } else if (offsetMillis > MAX_CLOCK_OFFSET_MILLIS) {
-            report(Level.WARNING, "clock", offsetMillis / 1000 + " s behind the other servers");
+            printFinding(Level.WARNING, "clock", offsetMillis / 1000 + " s behind the other servers");
         } else if (offsetMillis < -MAX_CLOCK_OFFSET_MILLIS) {
-            report(
+            printFinding(
                     Level.WARNING,
                     "clock",
                     -offsetMillis / 1000
                             + " s ahead of the other servers, unless all their recent events were delayed");
         } else {
-            report(Level.OK, "clock", "agrees with the other servers");
+            printFinding(Level.OK, "clock", "agrees with the other servers");
         }
     }
 
     private void checkPeers(ServerStatus status, List<String> seeds) {
         long connectedCount = status.peers().stream().filter(PeerRow::connected).count();
         if (connectedCount > 0) {
-            report(
+            printFinding(
                     Level.OK,
                     "peers",
                     "connected to " + connectedCount + " of " + status.peers().size() + " known servers");
         } else if (seeds.isEmpty()) {
-            report(Level.WARNING, "peers", "no connection, and federation.seeds is empty");
+            printFinding(Level.WARNING, "peers", "no connection, and federation.seeds is empty");
         } else {
-            report(Level.WARNING, "peers", "no connection to another server");
+            printFinding(Level.WARNING, "peers", "no connection to another server");
             seeds.forEach(this::checkSeed);
         }
         List<String> unreachable = status.peers().stream()
@@ -182,31 +186,32 @@ final class DoctorCommand implements Callable<Integer> {
                 .map(PeerRow::name)
                 .toList();
         if (!unreachable.isEmpty()) {
-            report(
+            printFinding(
                     Level.WARNING,
                     "peers",
                     unreachable.size() + " unreachable, including "
                             + unreachable.stream().limit(MAX_LISTED_NAMES).toList());
         }
         status.throttles()
-                .forEach(row -> report(Level.WARNING, "peers", row.serverName() + " is throttled: " + row.evidence()));
+                .forEach(row ->
+                        printFinding(Level.WARNING, "peers", row.serverName() + " is throttled: " + row.evidence()));
     }
 
     private void checkSeed(String seed) {
         InetSocketAddress address = HostAndPort.parse(seed);
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()), DIAL_TIMEOUT_MILLIS);
-            report(
+            printFinding(
                     Level.OK,
                     "seed",
                     seed
                             + " accepts TCP; if it stays disconnected, it has another root certificate or a key is revoked");
         } catch (IOException e) {
-            report(Level.WARNING, "seed", seed + " is unreachable: " + e);
+            printFinding(Level.WARNING, "seed", seed + " is unreachable: " + e);
         }
     }
 
-    private void report(Level level, String subject, String message) {
+    private void printFinding(Level level, String subject, String message) {
         hasError |= level == Level.ERROR;
         spec.commandLine()
                 .getOut()

@@ -36,8 +36,10 @@ final class FederationCommand {
 
     @Command(name = "create", description = "Creates the root key of a new federation.")
     void createFederation() throws IOException {
-        ServerKey key =
-                RootDirectory.create(directory).getAuthority().getTrustRoot().getKey();
+        ServerKey key = RootDirectory.createDirectory(directory)
+                .getAuthority()
+                .getTrustRoot()
+                .getKey();
         getOut().println("Created the root key " + key + " in " + directory);
         getOut().println("Keep that directory offline and backed up: whoever holds it admits servers.");
     }
@@ -79,7 +81,7 @@ final class FederationCommand {
                 .orElseThrow(() -> new ConfigException("no certificate has name " + serverName + " and generation "
                         + generation + "; see \"weft federation list\""));
         ByteWriter revocation = new ByteWriter();
-        root.getAuthority().revoke(certificate.key()).write(revocation);
+        root.getAuthority().revokeKey(certificate.key()).write(revocation);
         TextFiles.createPublic(outputFile, PemFiles.encode(REVOCATION_LABEL, revocation.toByteArray()));
         getOut().println("Wrote the revocation of " + describeCertificate(certificate) + " to " + outputFile);
     }

@@ -43,7 +43,7 @@ final class RootDirectory {
                 pkcs8 -> SigningKey.fromPkcs8(pkcs8, rootKey)));
     }
 
-    static RootDirectory create(Path directory) throws IOException {
+    static RootDirectory createDirectory(Path directory) throws IOException {
         TextFiles.requireAbsent(directory.resolve(KEY_FILE_NAME), directory.resolve(CERTIFICATE_FILE_NAME));
         DataDirectories.createPrivateDirectory(directory.resolve(REGISTER_NAME));
         SigningKey key = SigningKey.generate();
@@ -62,7 +62,7 @@ final class RootDirectory {
         return DataDirectories.listEntries(directory.resolve(REGISTER_NAME)).stream()
                 .filter(file -> file.toString().endsWith(".crt"))
                 .map(file -> PemFiles.read(
-                        file, "issued certificate", PemFiles.CERTIFICATE, authority.getTrustRoot()::verify))
+                        file, "issued certificate", PemFiles.CERTIFICATE, authority.getTrustRoot()::verifyCertificate))
                 .sorted(Comparator.comparing(ServerCertificate::name).thenComparingInt(ServerCertificate::generation))
                 .toList();
     }
@@ -92,7 +92,8 @@ final class RootDirectory {
                 throw new ConfigException("--replace: " + request.name()
                         + " has no certificate; compare the name with \"weft federation list\"");
             }
-            ServerCertificate certificate = authority.issue(request.name(), request.key(), lastGeneration + 1);
+            ServerCertificate certificate =
+                    authority.issueCertificate(request.name(), request.key(), lastGeneration + 1);
             String fileName = HexFormat.of().formatHex(request.key().toBytes()) + ".crt";
             PemFiles.writeCertificate(directory.resolve(REGISTER_NAME).resolve(fileName), certificate.encoded());
             return certificate;

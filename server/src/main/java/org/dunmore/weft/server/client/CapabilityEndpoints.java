@@ -39,38 +39,38 @@ final class CapabilityEndpoints {
         var versionNames = versions.putArray("versions").add("r0.6.1");
         IntStream.rangeClosed(1, LATEST_MINOR_VERSION).forEach(minor -> versionNames.add("v1." + minor));
         versions.putObject("unstable_features");
-        router.add("GET", "/_matrix/client/versions", _ -> Response.json(versions));
-        router.add("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
-        routes.add("GET", "/capabilities", (_, _) -> createResponse(CAPABILITIES));
+        router.addRoute("GET", "/_matrix/client/versions", _ -> Response.fromJson(versions));
+        router.addRoute("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
+        routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(CAPABILITIES));
 
-        routes.add("GET", "/pushrules/", (_, _) -> createResponse(PUSH_RULES));
-        routes.add("GET", "/pushers", (_, _) -> Response.json(Map.of("pushers", List.of())));
-        routes.add("POST", "/pushers/set", (_, _) -> refuseFeature("push notifications"));
+        routes.addRoute("GET", "/pushrules/", (_, _) -> createResponse(PUSH_RULES));
+        routes.addRoute("GET", "/pushers", (_, _) -> Response.fromJson(Map.of("pushers", List.of())));
+        routes.addRoute("POST", "/pushers/set", (_, _) -> refuseFeature("push notifications"));
 
         // Clients cannot finish a login without these. Keys are discarded, so no device appears to support encryption.
-        routes.add("POST", "/keys/upload", (request, _) -> acknowledgeKeys(JsonFields.parseBody(request)));
-        routes.add("POST", "/keys/query", (_, _) -> createResponse(NO_DEVICE_KEYS));
-        routes.add("GET", "/room_keys/version", (_, _) -> {
-            throw MatrixException.notFound("this server does not offer key backups");
+        routes.addRoute("POST", "/keys/upload", (request, _) -> acknowledgeKeys(JsonFields.parseBody(request)));
+        routes.addRoute("POST", "/keys/query", (_, _) -> createResponse(NO_DEVICE_KEYS));
+        routes.addRoute("GET", "/room_keys/version", (_, _) -> {
+            throw MatrixException.createNotFoundError("this server does not offer key backups");
         });
 
-        router.add("GET", "/_matrix/client/v1/media/config", _ -> createResponse(NO_UPLOADS));
-        router.add("GET", "/_matrix/media/v3/config", _ -> createResponse(NO_UPLOADS));
-        router.add("POST", "/_matrix/media/v3/upload", _ -> refuseFeature("attachments"));
+        router.addRoute("GET", "/_matrix/client/v1/media/config", _ -> createResponse(NO_UPLOADS));
+        router.addRoute("GET", "/_matrix/media/v3/config", _ -> createResponse(NO_UPLOADS));
+        router.addRoute("POST", "/_matrix/media/v3/upload", _ -> refuseFeature("attachments"));
         router.addAlias("/_matrix/media/v3", "r0");
     }
 
     private static Response getDiscoveryInformation(ServerContext context, Request request) {
         String host = request.findHeader("host");
         if (host == null || !HOST_PATTERN.matcher(host).matches()) {
-            throw MatrixException.invalidParameter("the Host header is missing or malformed");
+            throw MatrixException.createInvalidParameterError("the Host header is missing or malformed");
         }
         boolean isSecure =
                 context.config().client().tls() != null || "https".equals(request.findHeader("x-forwarded-proto"));
         ObjectNode information = JsonFields.createObject();
         information.putObject("m.homeserver").put("base_url", (isSecure ? "https://" : "http://") + host);
         information.putObject("io.element.e2ee").put("default", false).put("force_disable", true);
-        return Response.json(information);
+        return Response.fromJson(information);
     }
 
     /** Reports the number of uploaded keys, because a client that reads a count of 0 uploads again at once. */
@@ -81,15 +81,15 @@ final class CapabilityEndpoints {
                 .put(
                         "signed_curve25519",
                         body.getObjectOrEmpty("one_time_keys").object().size());
-        return Response.json(response);
+        return Response.fromJson(response);
     }
 
     private static Response refuseFeature(String feature) {
-        return MatrixException.forbidden("this server does not offer " + feature)
+        return MatrixException.createForbiddenError("this server does not offer " + feature)
                 .toResponse();
     }
 
     private static Response createResponse(String json) {
-        return Response.json(json.getBytes(UTF_8));
+        return Response.fromJson(json.getBytes(UTF_8));
     }
 }

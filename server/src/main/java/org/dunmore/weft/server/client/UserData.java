@@ -27,8 +27,8 @@ record UserData(
         Receipts receipts)
         implements UserDataSource {
     @Override
-    public Viewer authenticate(Request request) {
-        Session session = routes.authenticate(request);
+    public Viewer authenticateRequest(Request request) {
+        Session session = routes.authenticateRequest(request);
         return new Viewer(session.userId(), session.deviceId(), session.tokenHash());
     }
 

@@ -18,8 +18,8 @@ final class WebClient {
     private WebClient() {}
 
     static void addRoutes(Router router) {
-        router.add("GET", "/", _ -> readFile("index.html", "text/html"));
-        router.add("GET", "/_weft/web/{name}", request -> {
+        router.addRoute("GET", "/", _ -> readFile("index.html", "text/html"));
+        router.addRoute("GET", "/_weft/web/{name}", request -> {
             String name = request.getPathParameter("name");
             if (!FILE_NAME.matcher(name).matches()) {
                 throw createNotFoundError();
@@ -33,7 +33,7 @@ final class WebClient {
             if (stream == null) {
                 throw createNotFoundError();
             }
-            return Response.of(mediaType + "; charset=utf-8", stream.readAllBytes())
+            return Response.fromBytes(mediaType + "; charset=utf-8", stream.readAllBytes())
                     .withHeader("content-security-policy", CONTENT_SECURITY_POLICY)
                     .withHeader("x-content-type-options", "nosniff")
                     .withHeader("referrer-policy", "no-referrer");
@@ -43,6 +43,6 @@ final class WebClient {
     }
 
     private static MatrixException createNotFoundError() {
-        return MatrixException.notFound("the web client has no such file");
+        return MatrixException.createNotFoundError("the web client has no such file");
     }
 }

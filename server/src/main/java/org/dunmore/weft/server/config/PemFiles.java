@@ -41,7 +41,7 @@ public final class PemFiles {
     public static ServerIdentity readIdentity(ServerConfig config, TrustRoot trustRoot) {
         requireSigned(config.certificateFile(), "certificate_file");
         ServerCertificate certificate =
-                read(config.certificateFile(), "certificate_file", CERTIFICATE, trustRoot::verify);
+                read(config.certificateFile(), "certificate_file", CERTIFICATE, trustRoot::verifyCertificate);
         SigningKey key = read(
                 config.keyFile(), "key_file", PRIVATE_KEY, pkcs8 -> SigningKey.fromPkcs8(pkcs8, certificate.key()));
         return new ServerIdentity(certificate, key);

@@ -85,7 +85,7 @@ public record ServerConfig(
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
 
         private static Client read(TomlTable table) {
-            boolean hasTls = table.has("tls_certificate_file") || table.has("tls_key_file");
+            boolean hasTls = table.hasSetting("tls_certificate_file") || table.hasSetting("tls_key_file");
             return new Client(
                     table.getListenAddress("listen", DEFAULT_LISTEN),
                     table.getEnum("registration", Registration.CLOSED),

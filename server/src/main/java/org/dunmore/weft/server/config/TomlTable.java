@@ -55,7 +55,7 @@ final class TomlTable {
                 .collect(Collectors.joining());
     }
 
-    boolean has(String key) {
+    boolean hasSetting(String key) {
         knownKeys.add(key);
         return values.has(key);
     }
@@ -67,13 +67,15 @@ final class TomlTable {
     }
 
     String getString(String key, String defaultValue) {
-        return has(key)
+        return hasSetting(key)
                 ? getValue(key, JsonNode::isString, "a string in quotes").asString()
                 : defaultValue;
     }
 
     boolean getBoolean(String key, boolean defaultValue) {
-        return has(key) ? getValue(key, JsonNode::isBoolean, "true or false").asBoolean() : defaultValue;
+        return hasSetting(key)
+                ? getValue(key, JsonNode::isBoolean, "true or false").asBoolean()
+                : defaultValue;
     }
 
     /** Returns the constant whose name, in lower case, is the setting's value. */
@@ -156,7 +158,7 @@ final class TomlTable {
     /** Returns a missing node if the table lacks {@code key}. */
     private JsonNode getValue(String key, Predicate<JsonNode> hasExpectedType, String expectedType) {
         JsonNode value = values.path(key);
-        if (has(key) && !hasExpectedType.test(value)) {
+        if (hasSetting(key) && !hasExpectedType.test(value)) {
             throw createError(key, "expected " + expectedType + ", found " + value);
         }
         return value;

@@ -188,12 +188,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (exchange.body.size() + length > server.limits.maxBodyBytes()) {
-            exchange.refusal =
-                    MatrixException.tooLarge("the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
+            exchange.refusal = MatrixException.createTooLargeError(
+                    "the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
         } else if (reserveBytes(length)) {
             exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
         } else {
-            exchange.refusal = MatrixException.limitExceeded("the server's request buffer is full", BUSY_RETRY_MILLIS);
+            exchange.refusal =
+                    MatrixException.createLimitExceededError("the server's request buffer is full", BUSY_RETRY_MILLIS);
         }
     }
 
@@ -227,7 +228,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else if (request.getMethod().equals("OPTIONS")) {
             sendResponse(ResponseEncoder.PREFLIGHT);
         } else {
-            server.router.route(request, responder);
+            server.router.routeRequest(request, responder);
             // An immediate response may already have started the next request, which then has set its own listener.
             if (awaitingHandler && disconnectListener == null) {
                 disconnectListener = request.getDisconnectListener();
@@ -252,7 +253,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean refused = (response.chunks() != null || response.body().length > SMALL_RESPONSE_BYTES)
                 && server.bufferedResponseBytes > server.limits.maxBufferedResponseBytes();
         return refused
-                ? MatrixException.limitExceeded("the server's response buffer is full", BUSY_RETRY_MILLIS)
+                ? MatrixException.createLimitExceededError("the server's response buffer is full", BUSY_RETRY_MILLIS)
                         .toResponse()
                 : response;
     }

@@ -54,14 +54,14 @@ public final class HttpServer {
      * @param tls null for plain HTTP
      * @return the bound address, or the cause of the failure
      */
-    public CompletableFuture<InetSocketAddress> bind(InetSocketAddress address, @Nullable SslContext tls) {
+    public CompletableFuture<InetSocketAddress> bindListener(InetSocketAddress address, @Nullable SslContext tls) {
         long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> listConnections().forEach(HttpConnection::closeIfTimedOut),
                 intervalMillis,
                 intervalMillis,
                 TimeUnit.MILLISECONDS);
-        return Sockets.listen(eventLoop, address, channel -> acceptConnection(channel, tls));
+        return Sockets.openListener(eventLoop, address, channel -> acceptConnection(channel, tls));
     }
 
     /** Returns the number of open connections. Call it on the event loop. */

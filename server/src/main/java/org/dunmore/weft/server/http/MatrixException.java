@@ -22,31 +22,31 @@ public final class MatrixException extends RuntimeException {
         this.retryAfterMillis = retryAfterMillis;
     }
 
-    public static MatrixException forbidden(String message) {
+    public static MatrixException createForbiddenError(String message) {
         return new MatrixException(403, "M_FORBIDDEN", message);
     }
 
-    public static MatrixException notFound(String message) {
+    public static MatrixException createNotFoundError(String message) {
         return new MatrixException(404, "M_NOT_FOUND", message);
     }
 
-    public static MatrixException invalidParameter(String message) {
+    public static MatrixException createInvalidParameterError(String message) {
         return new MatrixException(400, "M_INVALID_PARAM", message);
     }
 
-    public static MatrixException missingParameter(String name) {
+    public static MatrixException createMissingParameterError(String name) {
         return new MatrixException(400, "M_MISSING_PARAM", "parameter " + name + " is required");
     }
 
-    public static MatrixException badJson(String message) {
+    public static MatrixException createBadJsonError(String message) {
         return new MatrixException(400, "M_BAD_JSON", message);
     }
 
-    public static MatrixException tooLarge(String message) {
+    public static MatrixException createTooLargeError(String message) {
         return new MatrixException(413, "M_TOO_LARGE", message);
     }
 
-    public static MatrixException limitExceeded(String message, long retryAfterMillis) {
+    public static MatrixException createLimitExceededError(String message, long retryAfterMillis) {
         return new MatrixException(429, "M_LIMIT_EXCEEDED", message, retryAfterMillis);
     }
 
@@ -58,9 +58,9 @@ public final class MatrixException extends RuntimeException {
         ObjectNode error =
                 JsonNodeFactory.instance.objectNode().put("errcode", errorCode).put("error", getMessage());
         if (retryAfterMillis == 0) {
-            return Response.json(error).withStatus(status);
+            return Response.fromJson(error).withStatus(status);
         }
-        return Response.json(error.put("retry_after_ms", retryAfterMillis))
+        return Response.fromJson(error.put("retry_after_ms", retryAfterMillis))
                 .withStatus(status)
                 .withHeader("retry-after", Long.toString(Math.ceilDiv(retryAfterMillis, 1000)));
     }

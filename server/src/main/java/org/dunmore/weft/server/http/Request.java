@@ -64,7 +64,7 @@ public final class Request {
         try {
             return parser.apply(getPathParameter(name));
         } catch (MalformedDataException e) {
-            throw MatrixException.invalidParameter("path parameter " + name + ": " + e.getMessage());
+            throw MatrixException.createInvalidParameterError("path parameter " + name + ": " + e.getMessage());
         }
     }
 
@@ -80,7 +80,7 @@ public final class Request {
     public String getQueryParameter(String name) {
         String value = findQueryParameter(name);
         if (value == null) {
-            throw MatrixException.missingParameter(name);
+            throw MatrixException.createMissingParameterError(name);
         }
         return value;
     }
@@ -89,7 +89,8 @@ public final class Request {
     public int getQueryInteger(String name, int defaultValue, int maxValue) {
         String value = findQueryParameter(name);
         if (value != null && !INTEGER.matcher(value).matches()) {
-            throw MatrixException.invalidParameter("query parameter " + name + " must be a non-negative integer");
+            throw MatrixException.createInvalidParameterError(
+                    "query parameter " + name + " must be a non-negative integer");
         }
         return value == null ? defaultValue : (int) Math.min(Long.parseLong(value), maxValue);
     }
@@ -144,7 +145,7 @@ public final class Request {
     static String decodeUtf8(String bytes) {
         String text = Utf8.decode(bytes.getBytes(ISO_8859_1));
         if (text == null) {
-            throw MatrixException.invalidParameter("the path or the query is not valid UTF-8");
+            throw MatrixException.createInvalidParameterError("the path or the query is not valid UTF-8");
         }
         return text;
     }
@@ -153,7 +154,7 @@ public final class Request {
         try {
             return decodeUri().parameters().getOrDefault(name, List.of());
         } catch (IllegalArgumentException e) {
-            throw MatrixException.invalidParameter("the query has an invalid percent-encoding");
+            throw MatrixException.createInvalidParameterError("the query has an invalid percent-encoding");
         }
     }
 

@@ -22,22 +22,22 @@ public record Response(
         @Nullable ChunkSource chunks) {
     private static final String JSON_TYPE = "application/json";
 
-    public static final Response EMPTY_OBJECT = json("{}".getBytes(UTF_8));
+    public static final Response EMPTY_OBJECT = fromJson("{}".getBytes(UTF_8));
 
-    public static Response of(String contentType, byte[] body) {
+    public static Response fromBytes(String contentType, byte[] body) {
         return new Response(200, contentType, Map.of(), body, ContentCoding.IDENTITY, null);
     }
 
-    public static Response json(byte[] body) {
-        return of(JSON_TYPE, body);
+    public static Response fromJson(byte[] body) {
+        return fromBytes(JSON_TYPE, body);
     }
 
     /** Serializes {@code value}, which is a Jackson tree, a map, a list or a record. */
-    public static Response json(Object value) {
-        return json(JsonMapper.shared().writeValueAsBytes(value));
+    public static Response fromJson(Object value) {
+        return fromJson(JsonMapper.shared().writeValueAsBytes(value));
     }
 
-    public static Response stream(String contentType, ChunkSource chunks) {
+    public static Response fromChunks(String contentType, ChunkSource chunks) {
         return new Response(200, contentType, Map.of(), new byte[0], ContentCoding.IDENTITY, chunks);
     }
 

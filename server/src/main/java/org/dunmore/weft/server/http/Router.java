@@ -27,11 +27,12 @@ public final class Router {
     private final PathNode root = new PathNode();
     private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
 
-    public Router add(String method, String pattern, Handler handler) {
-        return addAsync(method, pattern, request -> CompletableFuture.completedFuture(handler.handle(request)));
+    public Router addRoute(String method, String pattern, Handler handler) {
+        return addAsyncRoute(
+                method, pattern, request -> CompletableFuture.completedFuture(handler.handleRequest(request)));
     }
 
-    public Router addAsync(String method, String pattern, AsyncHandler handler) {
+    public Router addAsyncRoute(String method, String pattern, AsyncHandler handler) {
         Map<String, Integer> parameterIndexes = new HashMap<>();
         String[] segments = pattern.split("/", -1);
         for (int i = 0; i < segments.length; i++) {
@@ -58,7 +59,7 @@ public final class Router {
     }
 
     /** Runs the matching handler, and passes exactly one response to {@code responder}. It does not retain the request. */
-    public void route(Request request, Consumer<Response> responder) {
+    public void routeRequest(Request request, Consumer<Response> responder) {
         Route route;
         try {
             route = findRoute(request);
@@ -68,7 +69,7 @@ public final class Router {
         }
         CompletableFuture<Response> future;
         try {
-            future = route.handler.handle(request);
+            future = route.handler.handleRequest(request);
         } catch (RuntimeException e) {
             future = CompletableFuture.failedFuture(e);
         }
@@ -116,7 +117,7 @@ public final class Router {
         try {
             return Request.decodeUtf8(URLDecoder.decode(segment.replace("+", "%2B"), ISO_8859_1));
         } catch (IllegalArgumentException e) {
-            throw MatrixException.invalidParameter("the path has an invalid percent-encoding");
+            throw MatrixException.createInvalidParameterError("the path has an invalid percent-encoding");
         }
     }
 
@@ -132,13 +133,13 @@ public final class Router {
     /** Answers a request at once, on the event loop. */
     @FunctionalInterface
     public interface Handler {
-        Response handle(Request request);
+        Response handleRequest(Request request);
     }
 
     /** Answers a request later. The future must complete on the event loop, unless the client has disconnected. */
     @FunctionalInterface
     public interface AsyncHandler {
-        CompletableFuture<Response> handle(Request request);
+        CompletableFuture<Response> handleRequest(Request request);
     }
 
     private record Route(String name, AsyncHandler handler, Map<String, Integer> parameterIndexes) {}

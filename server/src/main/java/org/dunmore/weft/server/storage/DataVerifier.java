@@ -24,7 +24,7 @@ public final class DataVerifier {
 
     /** Returns a description of the content. Throws {@link ConfigException} or {@link StorageException}. */
     public static String verifyDirectory(Path directory, ServerIdentity identity, TrustRoot trustRoot) {
-        if (!Database.exists(directory)) {
+        if (!Database.hasDatabase(directory)) {
             throw new ConfigException(directory + " holds no Weft data");
         }
         try (Database database = Database.openForVerification(directory)) {
@@ -43,7 +43,7 @@ public final class DataVerifier {
     private static void verifyRoom(Room room, TrustRoot trustRoot) {
         for (Origin origin : room.getChains().getOrigins()) {
             ServerCertificate stored = origin.getCertificate();
-            ServerCertificate verified = trustRoot.verify(stored.encoded());
+            ServerCertificate verified = trustRoot.verifyCertificate(stored.encoded());
             if (!verified.key().equals(stored.key()) || !verified.name().equals(stored.name())) {
                 throw new MalformedDataException("room " + room.getId() + " has a wrong origin " + stored.name());
             }
@@ -68,7 +68,8 @@ public final class DataVerifier {
         requireProperty(event.id().equals(stored.getId()), room, stored, "does not match its hash");
         byte[] signature = stored.getSignature();
         requireProperty(
-                signature == null || Ed25519.verify(event.origin(), EventCodec.getSignedBytes(event.id()), signature),
+                signature == null
+                        || Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), signature),
                 room,
                 stored,
                 "has an invalid signature");

@@ -108,7 +108,7 @@ public final class Database implements AutoCloseable {
     }
 
     /** Returns whether {@code directory} holds a database. */
-    public static boolean exists(Path directory) {
+    public static boolean hasDatabase(Path directory) {
         return Files.exists(directory.resolve("CURRENT"));
     }
 
@@ -226,7 +226,7 @@ public final class Database implements AutoCloseable {
 
     /** Without CURRENT, RocksDB would create a new one, and at the next start delete every table as obsolete. */
     private static void requireCompleteOrNew(Path directory) throws IOException {
-        if (exists(directory)) {
+        if (hasDatabase(directory)) {
             ManifestCheck.requireIntact(directory);
         } else if (DataDirectories.listEntries(directory).stream()
                 .anyMatch(file -> DATA_FILE_NAME

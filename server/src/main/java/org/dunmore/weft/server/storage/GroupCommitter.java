@@ -69,7 +69,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
 
             @Override
             public void onReadFailed(StorageException cause) {
-                abort(cause);
+                abortCommits(cause);
             }
         });
         storageAvailable = database.getFreeBytes() >= RESERVE_BYTES;
@@ -109,7 +109,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     }
 
     /** Stops all further commits and fails the waiters, because the state in the heap can no longer be trusted. */
-    public void abort(RuntimeException cause) {
+    public void abortCommits(RuntimeException cause) {
         if (failure == null) {
             failure = cause;
             while (!waiters.isEmpty()) {
@@ -199,7 +199,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
         try {
             commitNanos += commit.durationNanos().join();
         } catch (CompletionException e) {
-            abort((RuntimeException) requireNonNull(e.getCause()));
+            abortCommits((RuntimeException) requireNonNull(e.getCause()));
             return;
         }
         commitCount++;

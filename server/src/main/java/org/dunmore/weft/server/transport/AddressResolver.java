@@ -32,7 +32,7 @@ final class AddressResolver {
     }
 
     /** Fails if {@code address} is malformed or unknown, or if too many look-ups are queued. */
-    CompletableFuture<InetSocketAddress> resolve(String address) {
+    CompletableFuture<InetSocketAddress> resolveAddress(String address) {
         try {
             InetSocketAddress unresolved = HostAndPort.parse(address);
             InetAddress literal = NetUtil.createInetAddressFromIpAddressString(unresolved.getHostString());

@@ -79,7 +79,7 @@ public final class FederationTls {
 
     private ServerCertificate verifyChain(Certificate[] chain) throws CertificateException {
         try {
-            return trustRoot.verify(chain[0].getEncoded());
+            return trustRoot.verifyCertificate(chain[0].getEncoded());
         } catch (MalformedDataException e) {
             throw new CertificateException(e.getMessage(), e);
         }

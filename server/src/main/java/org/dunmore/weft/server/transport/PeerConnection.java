@@ -95,7 +95,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                 recordWritten(frameBytes);
                 listener.onWritten(this, frameBytes);
             } else {
-                fail(result.cause());
+                failConnection(result.cause());
             }
         });
     }
@@ -111,7 +111,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Resets the connection without a notification. */
-    void abort() {
+    void abortConnection() {
         closed = true;
         // Closing from the TLS handler's context skips close_notify, which would wait behind unsent bytes.
         ChannelHandlerContext first = channel.pipeline().firstContext();
@@ -119,9 +119,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Resets the connection and notifies the listener, once. */
-    void fail(@Nullable Throwable cause) {
+    void failConnection(@Nullable Throwable cause) {
         if (!closed) {
-            abort();
+            abortConnection();
             listener.onClosed(this, cause);
         }
     }
@@ -138,7 +138,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         byte[] frame = ByteBufUtil.getBytes(buffer);
         buffer.release();
         if (!secured) {
-            fail(new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address"));
+            failConnection(
+                    new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address"));
         } else if (!closed) {
             frameRead = true;
             listener.onFrame(this, frame);
@@ -163,7 +164,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                 secured = true;
                 listener.onSecured(this, peer, roundTripMillis);
             } else {
-                fail(handshake.cause());
+                failConnection(handshake.cause());
             }
         }
     }
@@ -172,18 +173,18 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (!channel.isWritable()) {
             // Deferred, because Netty reports this from inside a write.
-            channel.eventLoop().execute(() -> fail(null));
+            channel.eventLoop().execute(() -> failConnection(null));
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        fail(null);
+        failConnection(null);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        fail(cause);
+        failConnection(cause);
     }
 
     /** Receives a connection's events on the event loop. */

@@ -34,7 +34,7 @@ final class PendingHandshakes {
     }
 
     /** At a limit it aborts the oldest connection, not the new one: idle sockets then cannot lock out real peers. */
-    void add(PeerConnection connection) {
+    void addConnection(PeerConnection connection) {
         InetAddress address = ((InetSocketAddress) connection.getChannel().remoteAddress()).getAddress();
         if (countsByAddress.getOrDefault(address, 0) >= MAX_COUNT_PER_ADDRESS) {
             abortOldestIf(arrival -> arrival.address().equals(address));
@@ -52,7 +52,7 @@ final class PendingHandshakes {
                 && recentStartsByAddress.merge(arrival.address(), 1, Integer::sum) <= MAX_STARTS_PER_ADDRESS;
     }
 
-    void remove(PeerConnection connection) {
+    void removeConnection(PeerConnection connection) {
         Arrival arrival = arrivals.remove(connection);
         if (arrival != null) {
             countsByAddress.computeIfPresent(arrival.address(), (_, count) -> count == 1 ? null : count - 1);
@@ -72,8 +72,8 @@ final class PendingHandshakes {
         for (Map.Entry<PeerConnection, Arrival> entry : arrivals.entrySet()) {
             if (condition.test(entry.getValue())) {
                 PeerConnection connection = entry.getKey();
-                remove(connection);
-                connection.abort();
+                removeConnection(connection);
+                connection.abortConnection();
                 return true;
             }
         }

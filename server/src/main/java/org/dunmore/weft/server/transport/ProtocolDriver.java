@@ -72,8 +72,8 @@ public final class ProtocolDriver {
     }
 
     public void acceptChannel(Channel channel) {
-        TcpOptions.configure(channel);
-        pendingHandshakes.add(new PeerConnection(channel, tls, false, connectionListener));
+        TcpOptions.configureSocket(channel);
+        pendingHandshakes.addConnection(new PeerConnection(channel, tls, false, connectionListener));
     }
 
     public void setStorageAvailable(boolean available) {
@@ -119,7 +119,7 @@ public final class ProtocolDriver {
 
     private void performEffect(Effect effect) {
         switch (effect) {
-            case Effect.Dial(long id, String address) -> dial(id, address);
+            case Effect.Dial(long id, String address) -> dialAddress(id, address);
             case Effect.Secure(long id) -> applyToConnection(id, PeerConnection::startTls);
             case Effect.Send(long id, byte[] frame) ->
                 applyToConnection(id, connection -> {
@@ -132,7 +132,7 @@ public final class ProtocolDriver {
             case Effect.Close(long id) ->
                 applyToConnection(id, connection -> {
                     connections.remove(id);
-                    connection.abort();
+                    connection.abortConnection();
                 });
             case Effect.Sync(long token) -> {
                 var _ = commitGate.awaitDurable().thenRun(() -> deliverInput(() -> protocol.onSynced(token)));
@@ -148,7 +148,7 @@ public final class ProtocolDriver {
         }
     }
 
-    private void dial(long id, String address) {
+    private void dialAddress(long id, String address) {
         counters.dialCount++;
         Channel channel;
         try {
@@ -158,26 +158,26 @@ public final class ProtocolDriver {
             deliverInput(() -> protocol.onClosed(id));
             return;
         }
-        TcpOptions.configure(channel);
+        TcpOptions.configureSocket(channel);
         channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
         channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
         PeerConnection connection = new PeerConnection(channel, tls, true, connectionListener);
         connection.setId(id);
         connections.put(id, connection);
         var _ = eventLoop.register(channel);
-        var _ = resolver.resolve(address)
+        var _ = resolver.resolveAddress(address)
                 .whenCompleteAsync(
                         (remote, failure) -> {
                             if (failure != null) {
-                                connection.fail(failure);
+                                connection.failConnection(failure);
                             } else if (!connection.isClosed()) {
-                                connect(connection, remote);
+                                connectSocket(connection, remote);
                             }
                         },
                         eventLoop);
     }
 
-    private void connect(PeerConnection connection, InetSocketAddress remote) {
+    private void connectSocket(PeerConnection connection, InetSocketAddress remote) {
         Channel channel = connection.getChannel();
         boolean bindsSource = !localAddress.isAnyLocalAddress()
                 && localAddress.getAddress().length == remote.getAddress().getAddress().length;
@@ -187,7 +187,7 @@ public final class ProtocolDriver {
                         int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
                         deliverInput(() -> protocol.onDialed(connection.getId(), roundTripMillis));
                     } else {
-                        connection.fail(result.cause());
+                        connection.failConnection(result.cause());
                     }
                 });
     }
@@ -212,7 +212,7 @@ public final class ProtocolDriver {
             if (connection.isOutbound()) {
                 deliverInput(() -> protocol.onSecured(connection.getId(), peer));
             } else {
-                pendingHandshakes.remove(connection);
+                pendingHandshakes.removeConnection(connection);
                 deliverInput(() -> {
                     connection.setId(protocol.onAccepted(peer, roundTripMillis));
                     connections.put(connection.getId(), connection);
@@ -247,7 +247,7 @@ public final class ProtocolDriver {
                 connections.remove(connection.getId());
                 deliverInput(() -> protocol.onClosed(connection.getId()));
             } else {
-                pendingHandshakes.remove(connection);
+                pendingHandshakes.removeConnection(connection);
             }
         }
     }

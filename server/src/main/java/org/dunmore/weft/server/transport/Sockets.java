@@ -32,7 +32,7 @@ public final class Sockets {
     }
 
     /** Passes each channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
-    public static CompletableFuture<InetSocketAddress> listen(
+    public static CompletableFuture<InetSocketAddress> openListener(
             EventLoop eventLoop, InetSocketAddress address, Consumer<SocketChannel> initializer) {
         CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
         ChannelFuture binding = new ServerBootstrap()

@@ -40,7 +40,7 @@ public final class TcpOptions {
     }
 
     /** Applies the options. A close then sends a reset, so neither end keeps unsent bytes or a TIME_WAIT entry. */
-    static void configure(Channel channel) {
+    static void configureSocket(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         limitUnsentBytes(channel, 0);

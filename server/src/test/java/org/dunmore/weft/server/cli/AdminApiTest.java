@@ -36,7 +36,8 @@ class AdminApiTest extends FederationFixture {
         TrustRoot root = TrustRoot.fromCertificate(
                 lines.getFirst().get("root_certificate").binaryValue());
         assertThat(lines.subList(1, 3))
-                .map(line -> root.verify(line.get("certificate").binaryValue()).name())
+                .map(line -> root.verifyCertificate(line.get("certificate").binaryValue())
+                        .name())
                 .containsExactly("north", "south");
         Set<EventId> seen = new HashSet<>();
         for (JsonNode line : lines.subList(3, lines.size())) {
@@ -47,7 +48,7 @@ class AdminApiTest extends FederationFixture {
             assertThat(line.get("event_id").asString()).isEqualTo(event.id().toString());
             assertThat(seen.containsAll(List.of(event.parents()))).isTrue();
             assertThat(line.get("signature").isNull()
-                            || Ed25519.verify(
+                            || Ed25519.verifySignature(
                                     event.origin(),
                                     EventCodec.getSignedBytes(event.id()),
                                     line.get("signature").binaryValue()))

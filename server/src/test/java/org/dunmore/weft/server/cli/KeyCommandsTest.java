@@ -100,7 +100,7 @@ class KeyCommandsTest extends FederationFixture {
     void refusesARevocationOfAnotherFederation() {
         ByteWriter bytes = new ByteWriter();
         new CertificateAuthority(SigningKey.generate())
-                .revoke(SigningKey.generate().getPublicKey())
+                .revokeKey(SigningKey.generate().getPublicKey())
                 .write(bytes);
         Path file = directory.resolve("foreign.revocation");
         TextFiles.createPublic(file, PemFiles.encode(FederationCommand.REVOCATION_LABEL, bytes.toByteArray()));

@@ -60,12 +60,13 @@ final class ApiFixture implements TimeSource, CommitGate {
         this.serverName = serverName;
         SigningKey key = SigningKey.generate();
         identity = new ServerIdentity(
-                new CertificateAuthority(SigningKey.generate()).issue(serverName, key.getPublicKey(), 1), key);
-        restart(ServerConfig.Registration.OPEN, false);
+                new CertificateAuthority(SigningKey.generate()).issueCertificate(serverName, key.getPublicKey(), 1),
+                key);
+        restartServer(ServerConfig.Registration.OPEN, false);
     }
 
     /** Discards everything but the store. */
-    void restart(ServerConfig.Registration registration, boolean rateLimit) {
+    void restartServer(ServerConfig.Registration registration, boolean rateLimit) {
         Path unusedPath = Path.of("unused");
         ServerConfig.Client client = new ServerConfig.Client(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, null);
@@ -74,15 +75,15 @@ final class ApiFixture implements TimeSource, CommitGate {
         api = new ClientApi(new ServerContext(config, serverName, EVENT_LOOP, store, rooms, gateway, this, this));
     }
 
-    void restart() {
-        restart(ServerConfig.Registration.OPEN, false);
+    void restartServer() {
+        restartServer(ServerConfig.Registration.OPEN, false);
     }
 
     User getAnonymousUser() {
         return new User(null, null);
     }
 
-    User register(String localpart) {
+    User registerUser(String localpart) {
         return toUser(getAnonymousUser()
                 .post("/register", "{'username':'" + localpart + "','auth':{'type':'m.login.dummy'}}"));
     }
@@ -171,7 +172,7 @@ final class ApiFixture implements TimeSource, CommitGate {
             }
             return submitToLoop(() -> {
                 CompletableFuture<Response> response = new CompletableFuture<>();
-                api.getRouter().route(new Request(head, body, clientAddress), response::complete);
+                api.getRouter().routeRequest(new Request(head, body, clientAddress), response::complete);
                 return response.thenApply(Reply::read);
             });
         }
@@ -200,7 +201,7 @@ final class ApiFixture implements TimeSource, CommitGate {
             return post("/createRoom", body).getString("room_id");
         }
 
-        Reply join(String room) {
+        Reply joinRoom(String room) {
             return post("/join/" + room, "{}");
         }
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class CapabilityTest {
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
+    private final User amal = server.registerUser("amal");
 
     @Test
     void startUpRequestsOfRealClientsSucceed() {

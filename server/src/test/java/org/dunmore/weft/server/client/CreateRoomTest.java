@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CreateRoomTest {
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
+    private final User amal = server.registerUser("amal");
 
     @Test
     void eventsFollowTheOrderOfTheSpecification() {
@@ -48,7 +48,7 @@ class CreateRoomTest {
                 "{'preset':'public_chat','initial_state':[{'type':'m.room.join_rules','content':{'join_rule':'invite'}}]}");
         StateEvent joinRules = server.getRoom(roomId).getCurrentState().get("m.room.join_rules", "");
         assertThat(joinRules.getReplacedEvent()).isNull();
-        server.register("bo").join(roomId).assertError(403, "M_FORBIDDEN");
+        server.registerUser("bo").joinRoom(roomId).assertError(403, "M_FORBIDDEN");
     }
 
     @Test

@@ -14,8 +14,8 @@ import tools.jackson.databind.JsonNode;
 class DirectoryTest {
     private final ApiFixture server = new ApiFixture("a.test");
     private final ApiFixture remoteServer = new ApiFixture("b.test");
-    private final User amal = server.register("amal");
-    private final User remoteUser = remoteServer.register("bo");
+    private final User amal = server.registerUser("amal");
+    private final User remoteUser = remoteServer.registerUser("bo");
     private final String roomId = amal.createRoom("{'visibility':'public','room_alias_name':'water','name':'Water'}");
 
     @BeforeEach
@@ -31,16 +31,16 @@ class DirectoryTest {
         }
         remoteServer.getAnonymousUser().get("/directory/room/#water:a.test").assertError(401, "M_MISSING_TOKEN");
         remoteUser.get("/directory/room/#water:c.test").assertError(502, "M_UNKNOWN");
-        assertThat(server.register("cy").join("#water:a.test").getString("room_id"))
+        assertThat(server.registerUser("cy").joinRoom("#water:a.test").getString("room_id"))
                 .isEqualTo(roomId);
     }
 
     @Test
     void aliasesAreManagedByTheirCreatorOrAModerator() {
-        User member = server.register("cy");
+        User member = server.registerUser("cy");
         String body = "{'room_id':'" + roomId + "'}";
         member.put("/directory/room/#wells:a.test", body).assertError(403, "M_FORBIDDEN");
-        member.join(roomId).assertOk();
+        member.joinRoom(roomId).assertOk();
         member.put("/directory/room/#wells:a.test", body).assertOk();
         member.put("/directory/room/#water:a.test", body).assertError(409, "M_UNKNOWN");
         member.put("/directory/room/#wells:b.test", body).assertError(400, "M_INVALID_PARAM");
@@ -53,7 +53,7 @@ class DirectoryTest {
 
     @Test
     void directoryIsPagedSearchedAndShared() {
-        server.register("cy").join(roomId).assertOk();
+        server.registerUser("cy").joinRoom(roomId).assertOk();
         amal.createRoom("{'visibility':'public','topic':'Medical supplies'}");
         amal.createRoom("{'preset':'public_chat','name':'Unlisted'}");
 
@@ -97,7 +97,7 @@ class DirectoryTest {
         }
         remoteUser.get("/profile/@amal:a.test").assertBody("{'displayname':'أمل'}");
         remoteUser.get("/profile/@nobody:a.test").assertError(404, "M_NOT_FOUND");
-        server.register("cy").put("/profile/@amal:a.test/displayname", "{}").assertError(403, "M_FORBIDDEN");
+        server.registerUser("cy").put("/profile/@amal:a.test/displayname", "{}").assertError(403, "M_FORBIDDEN");
     }
 
     @Test
@@ -131,7 +131,7 @@ class DirectoryTest {
 
     @Test
     void anyUserListsTheAliasesOfAWorldReadableRoom() {
-        User outsider = server.register("cy");
+        User outsider = server.registerUser("cy");
         outsider.get("/rooms/" + roomId + "/aliases").assertError(403, "M_FORBIDDEN");
         amal.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'world_readable'}")
                 .assertOk();

@@ -64,7 +64,7 @@ final class FakeGateway implements RoomGateway {
     public void addInviteListener(Consumer<String> listener) {}
 
     @Override
-    public CompletableFuture<byte[]> query(String serverName, byte[] request) {
+    public CompletableFuture<byte[]> sendQuery(String serverName, byte[] request) {
         FakeGateway peer = reachablePeers.get(serverName);
         return peer == null
                 ? CompletableFuture.failedFuture(new RemoteFailureException(

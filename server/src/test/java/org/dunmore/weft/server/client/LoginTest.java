@@ -26,7 +26,7 @@ class LoginTest {
     @Test
     void tokenSurvivesARestartAndTheStoreHoldsNoSecret() {
         User user = server.toUser(server.logIn("@Amal:a.test", PASSWORD));
-        server.restart();
+        server.restartServer();
         user.get("/account/whoami").assertOk();
         server.getAnonymousUser()
                 .get("/_matrix/client/r0/account/whoami?access_token=" + user.accessToken)
@@ -96,7 +96,7 @@ class LoginTest {
 
     @Test
     void failedLoginsAreRateLimited() {
-        server.restart(ServerConfig.Registration.CLOSED, true);
+        server.restartServer(ServerConfig.Registration.CLOSED, true);
         for (int attempt = 0; attempt < 10; attempt++) {
             server.logIn("amal", "wrong").assertError(403, "M_FORBIDDEN");
         }
@@ -109,7 +109,7 @@ class LoginTest {
 
     @Test
     void failedLoginsDelayOtherAddressesOnlyIfTenAddressesFail() {
-        server.restart(ServerConfig.Registration.CLOSED, true);
+        server.restartServer(ServerConfig.Registration.CLOSED, true);
         for (int addressIndex = 1; addressIndex <= 10; addressIndex++) {
             server.clientAddress = InetAddress.ofLiteral("192.0.2." + addressIndex);
             server.logIn("amal", PASSWORD).assertOk();

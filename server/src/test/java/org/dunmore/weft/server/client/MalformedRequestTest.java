@@ -85,8 +85,8 @@ class MalformedRequestTest {
         for (int seed = 0; seed < ROUND_COUNT; seed++) {
             Random random = new Random(seed);
             ApiFixture server = new ApiFixture("a.test");
-            User amal = server.register("amal");
-            server.register("bo");
+            User amal = server.registerUser("amal");
+            server.registerUser("bo");
             String roomId = amal.createRoom("{'visibility':'public'}");
             String eventId = amal.sendText(roomId, "target").getString("event_id");
             List<String> requests = REQUESTS.replace("<room>", roomId)

@@ -19,16 +19,16 @@ class MembershipTest {
     private static final String UNKNOWN_ROOM = new RoomId(EventId.ZERO).toString();
 
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
-    private final User bo = server.register("bo");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
     private final String roomId = amal.createRoom("{}");
 
     @Test
     void privateRoomNeedsAnInviteAndRepeatedRequestsAddNoEvent() {
-        bo.join(roomId).assertError(403, "M_FORBIDDEN");
+        bo.joinRoom(roomId).assertError(403, "M_FORBIDDEN");
         amal.changeMembership(roomId, "invite", bo.id).assertBody("{}");
         int lengthBefore = server.getRoom(roomId).getLength();
-        bo.join(roomId).assertBody("{'room_id':'" + roomId + "'}");
+        bo.joinRoom(roomId).assertBody("{'room_id':'" + roomId + "'}");
         bo.post("/rooms/" + roomId + "/join", "").assertOk();
         bo.get("/joined_rooms").assertBody("{'joined_rooms':['" + roomId + "']}");
         bo.post("/rooms/" + roomId + "/leave", "{}").assertBody("{}");
@@ -72,11 +72,11 @@ class MembershipTest {
                 RemoteFailureException.Reason.FORBIDDEN, "403 M_FORBIDDEN");
         errors.forEach((reason, expectedError) -> {
             server.gateway.joinOutcome = CompletableFuture.failedFuture(new RemoteFailureException(reason, "refused"));
-            bo.join(UNKNOWN_ROOM + "?via=b.test&server_name=c.test&via=d.test&via=BAD!")
+            bo.joinRoom(UNKNOWN_ROOM + "?via=b.test&server_name=c.test&via=d.test&via=BAD!")
                     .assertError(Integer.parseInt(expectedError.substring(0, 3)), expectedError.substring(4));
         });
         assertThat(server.gateway.lastCandidateServers).containsExactly("b.test", "d.test", "c.test");
-        bo.join("not-a-room").assertError(400, "M_INVALID_PARAM");
+        bo.joinRoom("not-a-room").assertError(400, "M_INVALID_PARAM");
     }
 
     @Test
@@ -106,8 +106,8 @@ class MembershipTest {
         assertThat(bo.get("/sync").assertOk().at("/rooms/invite")).isEmpty();
 
         server.gateway.joinOutcome = CompletableFuture.completedFuture(null);
-        amal.join(publicRoomId).assertOk();
-        ApiFixture.runOnLoop(server::restart);
+        amal.joinRoom(publicRoomId).assertOk();
+        ApiFixture.runOnLoop(server::restartServer);
         assertThat(bo.get("/sync").assertOk().at("/rooms/invite")).isEmpty();
         assertThat(server.getStateContent(publicRoomId, EventTypes.MEMBER, bo.id))
                 .isEqualTo("{'membership':'leave','reason':'busy'}");
@@ -118,7 +118,7 @@ class MembershipTest {
         amal.changeMembership(roomId, "invite", bo.id).assertOk();
         server.gateway.addInvite(bo.id, RoomId.parse(roomId), EventId.ZERO, EventBody.MERGE);
         server.gateway.hidesInvites = true;
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
         assertThat(server.gateway.invitesByUser.get(bo.id)).isEmpty();
     }
 
@@ -135,7 +135,7 @@ class MembershipTest {
         amal.changeMembership(roomId, "invite", "@nobody:a.test").assertError(400, "M_INVALID_PARAM");
         amal.put("/rooms/" + roomId + "/state/m.room.member/@nobody:a.test", "{'membership':'invite'}")
                 .assertError(400, "M_INVALID_PARAM");
-        server.register("nobody");
+        server.registerUser("nobody");
     }
 
     @Test
@@ -146,6 +146,6 @@ class MembershipTest {
 
     private void inviteAndJoinBo() {
         amal.changeMembership(roomId, "invite", bo.id).assertOk();
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
     }
 }

@@ -21,7 +21,7 @@ class RegistrationTest {
         assertThat(challenge.status()).isEqualTo(401);
         assertThat(challenge.body().at("/flows/0/stages/0").stringValue()).isEqualTo("m.login.dummy");
 
-        User user = server.register("Amal");
+        User user = server.registerUser("Amal");
         assertThat(user.get("/account/whoami").getString("user_id")).isEqualTo("@amal:a.test");
         anonymous.post("/register", "{'username':'amal'}").assertError(400, "M_USER_IN_USE");
         anonymous.get("/register/available?username=amal").assertError(400, "M_USER_IN_USE");
@@ -38,7 +38,7 @@ class RegistrationTest {
 
     @Test
     void closedRegistrationRefusesEveryRequest() {
-        server.restart(Registration.CLOSED, false);
+        server.restartServer(Registration.CLOSED, false);
         anonymous
                 .post("/register", "{'username':'amal','auth':{'type':'m.login.dummy'}}")
                 .assertError(403, "M_FORBIDDEN");
@@ -47,7 +47,7 @@ class RegistrationTest {
 
     @Test
     void singleUseTokenAdmitsOneOfTwoConcurrentRequests() {
-        server.restart(Registration.TOKEN, false);
+        server.restartServer(Registration.TOKEN, false);
         String token = server.api.getRegistrationTokens().createToken(1, 1000);
         assertThat(server.dumpStore()).doesNotContain(token);
         assertThat(anonymous
@@ -64,7 +64,7 @@ class RegistrationTest {
 
     @Test
     void expiredAndDeletedTokensAreRefused() {
-        server.restart(Registration.TOKEN, false);
+        server.restartServer(Registration.TOKEN, false);
         String expiring = server.api.getRegistrationTokens().createToken(5, 1000);
         String deleted = server.api.getRegistrationTokens().createToken(5, Long.MAX_VALUE);
         String validityPath = "/_matrix/client/v1/register/m.login.registration_token/validity?token=";
@@ -81,10 +81,10 @@ class RegistrationTest {
     @Test
     void onlyTheOperatorCanRecreateAUserNamedInHistory() {
         String roomId =
-                server.register("amal").createRoom("{'power_level_content_override':{'users':{'@bo:a.test':50}}}");
+                server.registerUser("amal").createRoom("{'power_level_content_override':{'users':{'@bo:a.test':50}}}");
         server.store.delete(
                 Table.ACCOUNTS.startKey().writeString("@amal:a.test").toByteArray());
-        server.restart();
+        server.restartServer();
 
         for (String name : List.of("amal", "bo")) {
             anonymous

@@ -17,22 +17,22 @@ import org.junit.jupiter.api.Test;
 
 class SendTest {
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
-    private final User bo = server.register("bo");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
     private final String roomId = amal.createRoom("{'preset':'public_chat'}");
     private final String roomPath = "/rooms/" + roomId;
     private final String sendPath = roomPath + "/send/m.room.message/t1";
 
     @BeforeEach
     void joinRoom() {
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
     }
 
     @Test
     void repeatedTransactionReturnsItsEventAfterARestartABanAndAFullDisk() {
         String eventId = bo.put(sendPath, "{'body':'one'}").getString("event_id");
         amal.changeMembership(roomId, "ban", bo.id).assertOk();
-        server.restart();
+        server.restartServer();
         server.storageAvailable = false;
         assertThat(bo.put(sendPath, "{'body':'two'}").getString("event_id")).isEqualTo(eventId);
     }
@@ -101,7 +101,7 @@ class SendTest {
 
     @Test
     void sendsAreRateLimitedForEachUser() {
-        server.restart(ServerConfig.Registration.CLOSED, true);
+        server.restartServer(ServerConfig.Registration.CLOSED, true);
         IntStream.range(0, 100).forEach(_ -> bo.sendText(roomId, "burst").assertOk());
         bo.sendText(roomId, "excess").assertError(429, "M_LIMIT_EXCEEDED");
         amal.sendText(roomId, "other user").assertOk();

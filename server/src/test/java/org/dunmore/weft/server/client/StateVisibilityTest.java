@@ -12,14 +12,14 @@ import tools.jackson.databind.JsonNode;
 /** State that reaches a client beside the events that it asked for. */
 class StateVisibilityTest {
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
-    private final User bo = server.register("bo");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
     private final String roomId = amal.createRoom("{'preset':'public_chat','topic':'first topic'}");
     private final String roomPath = "/rooms/" + roomId;
 
     @Test
     void contextOfABanHoldsNoStateFromAfterTheLeave() {
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
         bo.post(roomPath + "/leave", "{}").assertOk();
         setTopic("secret topic");
         assertThat(readText(bo, roomPath + "/context/" + banBo()))
@@ -43,7 +43,7 @@ class StateVisibilityTest {
         setTopic("secret topic");
         setTopic("current topic");
         String joinToken = bo.get("/sync").getString("next_batch");
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
         String eventId = bo.sendText(roomId, "hello").getString("event_id");
         for (String path : List.of(
                 "/sync",

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 
 class StatusTest {
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
+    private final User amal = server.registerUser("amal");
     private final String roomId = amal.createRoom("{'preset':'public_chat'}");
     private final String prefix = "/_weft/client/v1/rooms/" + roomId;
 
@@ -21,7 +21,7 @@ class StatusTest {
         assertThat(amal.get(prefix + "/status").assertOk().get("unreachable").toString())
                 .isEqualTo("[{\"server\":\"b.test\",\"since_ts\":123}]");
         amal.get(prefix + "/holders/" + eventId).assertBody("{'holder_count':1,'server_count':1}");
-        User outsider = server.register("bo");
+        User outsider = server.registerUser("bo");
         for (String path : List.of("/status", "/late", "/holders/" + eventId)) {
             outsider.get(prefix + path).assertError(403, "M_FORBIDDEN");
         }
@@ -37,10 +37,10 @@ class StatusTest {
                 expectedIds.addFirst(eventId);
             }
         }
-        User laterMember = server.register("bo");
-        laterMember.join(roomId).assertOk();
+        User laterMember = server.registerUser("bo");
+        laterMember.joinRoom(roomId).assertOk();
         amal.put("/profile/@amal:a.test/displayname", "{'displayname':'Amal'}").assertOk();
-        server.restart();
+        server.restartServer();
 
         List<String> listedIds = new ArrayList<>();
         for (String query = ""; query != null; ) {

@@ -14,15 +14,15 @@ import tools.jackson.databind.JsonNode;
 /** Data that one request stores and {@code /sync} returns. */
 class UserDataTest {
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User amal = server.register("amal");
-    private final User bo = server.register("bo");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
     private final String roomId = amal.createRoom("{'preset':'public_chat'}");
     private final String roomPath = "/rooms/" + roomId;
     private final String userPath = "/user/" + amal.id;
 
     @BeforeEach
     void joinRoom() {
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
     }
 
     @Test
@@ -46,7 +46,7 @@ class UserDataTest {
         assertThat(poll.join().assertOk().at("/account_data/events").toString())
                 .isEqualTo("[{\"type\":\"theme\",\"content\":{\"dark\":true}}]");
 
-        server.restart();
+        server.restartServer();
         assertThat(amal.get("/sync").assertOk().at("/account_data/events")).hasSize(2);
         assertThat(bo.get("/sync").assertOk().at("/account_data/events")).isEmpty();
         amal.get(userPath + "/account_data/theme").assertBody("{'dark':true}");
@@ -83,7 +83,7 @@ class UserDataTest {
                         "{'m.fully_read':'%1$s','m.read.private':'%1$s'}".formatted(eventIds.get(2)))
                 .assertOk();
 
-        server.restart();
+        server.restartServer();
         assertThat(getUnreadCount()).isZero();
         amal.get(userPath + roomPath + "/account_data/m.fully_read")
                 .assertBody("{'event_id':'" + eventIds.get(2) + "'}");
@@ -119,7 +119,7 @@ class UserDataTest {
         amal.changeMembership(roomId, "ban", bo.id).assertOk();
         amal.changeMembership(roomId, "unban", bo.id).assertOk();
         bo.get(messagesPath).assertError(403, "M_FORBIDDEN");
-        bo.join(roomId).assertOk();
+        bo.joinRoom(roomId).assertOk();
         bo.post(roomPath + "/leave", "{}").assertOk();
         bo.get(messagesPath).assertOk();
     }
@@ -132,7 +132,7 @@ class UserDataTest {
                     .assertOk();
         }
         amal.put(userPath + "/account_data/extra", largeContent).assertError(413, "M_TOO_LARGE");
-        server.restart();
+        server.restartServer();
         amal.put(userPath + "/account_data/extra", largeContent).assertError(413, "M_TOO_LARGE");
         amal.put(userPath + "/account_data/type0", largeContent).assertOk();
         amal.put(userPath + "/account_data/type0", "{}").assertOk();

@@ -26,8 +26,8 @@ class VisibilityPropertyTest {
             URLEncoder.encode("{\"room\":{\"include_leave\":true,\"timeline\":{\"limit\":3}}}", UTF_8);
 
     private final ApiFixture server = new ApiFixture("a.test");
-    private final User moderator = server.register("moderator");
-    private final User reader = server.register("reader");
+    private final User moderator = server.registerUser("moderator");
+    private final User reader = server.registerUser("reader");
     private final String roomId = moderator.createRoom("{'preset':'public_chat'}");
     private final String roomPath = "/rooms/" + roomId;
     private final List<Step> steps = new ArrayList<>();

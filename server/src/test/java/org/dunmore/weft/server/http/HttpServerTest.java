@@ -45,16 +45,16 @@ class HttpServerTest implements CommitGate {
 
     private final EventLoop eventLoop = Sockets.createEventLoop();
     private final Router router = new Router()
-            .add(
+            .addRoute(
                     "PUT",
                     "/echo/{name}",
                     request -> createText(request.getPathParameter("name") + new String(request.getBody(), UTF_8)))
-            .add("GET", "/echo/literal", _ -> createText("literal"))
-            .add(
+            .addRoute("GET", "/echo/literal", _ -> createText("literal"))
+            .addRoute(
                     "GET",
                     "/bytes",
-                    request ->
-                            Response.of("text/plain", new byte[request.getQueryInteger("count", 0, LARGE_BODY_BYTES)]));
+                    request -> Response.fromBytes(
+                            "text/plain", new byte[request.getQueryInteger("count", 0, LARGE_BODY_BYTES)]));
     private volatile CompletableFuture<Void> durability = CompletableFuture.completedFuture(null);
     private HttpServer server;
     private InetSocketAddress address;
@@ -77,7 +77,7 @@ class HttpServerTest implements CommitGate {
     @Test
     void pipelinedRequestsAreRoutedAndAnsweredInOrder() throws IOException {
         startServer(LIMITS);
-        String responses = exchange("PUT /echo/a%2Fb+ HTTP/1.1\r\ncontent-length: 2\r\n\r\n!!"
+        String responses = exchangeMessages("PUT /echo/a%2Fb+ HTTP/1.1\r\ncontent-length: 2\r\n\r\n!!"
                 + "PUT /echo/c HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\nd\r\n1\r\ne\r\n0\r\n\r\n"
                 + "GET /echo/x HTTP/1.1\r\n\r\nPUT /echo/%zz HTTP/1.1\r\n\r\nOPTIONS /any HTTP/1.1\r\n\r\n"
                 + "GET /other HTTP/1.1\r\n\r\nGET /echo/literal HTTP/1.0\r\n\r\n");
@@ -112,17 +112,17 @@ class HttpServerTest implements CommitGate {
     void failedWriteClosesTheConnectionWithoutAResponse() throws IOException {
         durability = CompletableFuture.failedFuture(new IOException("disk error"));
         startServer(LIMITS);
-        assertThat(exchange("PUT /echo/saved HTTP/1.1\r\n\r\n")).isEmpty();
+        assertThat(exchangeMessages("PUT /echo/saved HTTP/1.1\r\n\r\n")).isEmpty();
     }
 
     @Test
     void oversizedAndMalformedRequestsAreRefused() throws IOException {
         startServer(LIMITS);
-        assertThat(exchange("PUT /echo/a HTTP/1.1\r\ncontent-length: 1001\r\n\r\n" + "x".repeat(1001)
+        assertThat(exchangeMessages("PUT /echo/a HTTP/1.1\r\ncontent-length: 1001\r\n\r\n" + "x".repeat(1001)
                         + "GET /echo/literal HTTP/1.0\r\n\r\n"))
                 .containsSubsequence(" 413 ", "M_TOO_LARGE", "literal");
-        assertThat(exchange("NOT HTTP\r\n\r\n")).startsWith("HTTP/1.1 400");
-        assertThat(exchange("GET / HTTP/1.1\r\nx: " + "x".repeat(9000) + "\r\n\r\n"))
+        assertThat(exchangeMessages("NOT HTTP\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(exchangeMessages("GET / HTTP/1.1\r\nx: " + "x".repeat(9000) + "\r\n\r\n"))
                 .startsWith("HTTP/1.1 400");
     }
 
@@ -132,12 +132,12 @@ class HttpServerTest implements CommitGate {
         String request = "PUT /echo/a HTTP/1.0\r\ncontent-length: 3000\r\n\r\n" + "x".repeat(3000);
         try (Socket _ = sendRequest("PUT /echo/a HTTP/1.1\r\ncontent-length: 10000\r\n\r\n" + "x".repeat(9900))) {
             waitUntil(() -> server.bufferedRequestBytes >= 9900);
-            assertThat(exchange(request)).contains(" 429 ", "retry-after: 1");
-            assertThat(exchange("PUT /echo/a HTTP/1.0\r\ncontent-length: 1000\r\n\r\n" + "x".repeat(1000)))
+            assertThat(exchangeMessages(request)).contains(" 429 ", "retry-after: 1");
+            assertThat(exchangeMessages("PUT /echo/a HTTP/1.0\r\ncontent-length: 1000\r\n\r\n" + "x".repeat(1000)))
                     .contains(" 200 ");
         }
         waitUntil(() -> server.bufferedRequestBytes == 0);
-        assertThat(exchange(request)).contains(" 200 ");
+        assertThat(exchangeMessages(request)).contains(" 200 ");
     }
 
     @Test
@@ -145,7 +145,7 @@ class HttpServerTest implements CommitGate {
         startServer(new HttpLimits(4, 1000, 10_000, 1000, 60_000));
         try (Socket _ = sendRequest("GET /" + "x".repeat(9000))) {
             waitUntil(() -> server.bufferedRequestBytes >= 9000);
-            assertThat(exchange("GET /" + "x".repeat(3000))).isEmpty();
+            assertThat(exchangeMessages("GET /" + "x".repeat(3000))).isEmpty();
         }
         waitUntil(() -> server.bufferedRequestBytes == 0);
     }
@@ -172,8 +172,9 @@ class HttpServerTest implements CommitGate {
         startServer(LIMITS);
         try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\n\r\n")) {
             waitUntil(() -> server.bufferedResponseBytes > 0);
-            assertThat(exchange("GET /bytes?count=100000 HTTP/1.0\r\n\r\n")).contains(" 429 ");
-            assertThat(exchange("GET /echo/literal HTTP/1.0\r\n\r\n")).contains(" 200 ");
+            assertThat(exchangeMessages("GET /bytes?count=100000 HTTP/1.0\r\n\r\n"))
+                    .contains(" 429 ");
+            assertThat(exchangeMessages("GET /echo/literal HTTP/1.0\r\n\r\n")).contains(" 200 ");
         }
         waitUntil(() -> server.bufferedResponseBytes == 0);
     }
@@ -183,7 +184,7 @@ class HttpServerTest implements CommitGate {
         startServer(new HttpLimits(1, 1000, 1000, 1000, 60_000));
         try (Socket _ = sendRequest("")) {
             waitUntil(() -> server.getConnectionCount() == 1);
-            assertThat(exchange("")).isEmpty();
+            assertThat(exchangeMessages("")).isEmpty();
         }
     }
 
@@ -193,11 +194,11 @@ class HttpServerTest implements CommitGate {
         try (Socket oldest = sendRequest("");
                 Socket _ = sendRequest("")) {
             waitUntil(() -> server.getConnectionCount() == 2);
-            assertThat(exchange("")).isEmpty();
+            assertThat(exchangeMessages("")).isEmpty();
             try (Socket other =
                     new Socket(address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
                 assertThat(readText(oldest)).isEmpty();
-                assertThat(exchange("")).isEmpty();
+                assertThat(exchangeMessages("")).isEmpty();
                 other.getOutputStream().write("GET /echo/literal HTTP/1.0\r\n\r\n".getBytes(UTF_8));
                 assertThat(readText(other)).endsWith("literal");
             }
@@ -209,7 +210,7 @@ class HttpServerTest implements CommitGate {
     void timeoutClosesIdleConnectionsButNotLongPolls() throws Exception {
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Void> disconnected = new CompletableFuture<>();
-        router.addAsync("GET", "/poll", request -> {
+        router.addAsyncRoute("GET", "/poll", request -> {
             request.setDisconnectListener(() -> disconnected.complete(null));
             started.complete(null);
             return new CompletableFuture<>();
@@ -217,7 +218,7 @@ class HttpServerTest implements CommitGate {
         startServer(new HttpLimits(4, 1000, 1000, 1000, 1000));
         try (Socket _ = sendRequest("GET /poll HTTP/1.1\r\n\r\n")) {
             started.join();
-            assertThat(exchange("GET /incomplete HTTP/1.1\r\n")).isEmpty();
+            assertThat(exchangeMessages("GET /incomplete HTTP/1.1\r\n")).isEmpty();
             assertThat(disconnected).isNotDone();
         }
         disconnected.get(30, TimeUnit.SECONDS);
@@ -227,8 +228,8 @@ class HttpServerTest implements CommitGate {
     void largeBodyIsCompressedOnlyIfTheClientAcceptsIt() throws IOException {
         startServer(LIMITS);
         String request = "GET /bytes?count=5000 HTTP/1.0\r\naccept-encoding: %s\r\n\r\n";
-        assertThat(exchange(request.formatted("br, gzip;q=0"))).contains("content-length: 5000");
-        String[] headAndBody = exchange(request.formatted("gzip, br")).split("\r\n\r\n", 2);
+        assertThat(exchangeMessages(request.formatted("br, gzip;q=0"))).contains("content-length: 5000");
+        String[] headAndBody = exchangeMessages(request.formatted("gzip, br")).split("\r\n\r\n", 2);
         assertThat(headAndBody[0]).contains("content-encoding: gzip");
         try (InputStream body =
                 new GZIPInputStream(new ByteArrayInputStream(headAndBody[1].getBytes(StandardCharsets.ISO_8859_1)))) {
@@ -238,16 +239,16 @@ class HttpServerTest implements CommitGate {
 
     @Test
     void framesPipelinedHeadAndStreamedResponsesExactly() throws Exception {
-        router.add("GET", "/stream", _ -> {
+        router.addRoute("GET", "/stream", _ -> {
             ArrayDeque<byte[]> chunks =
                     new ArrayDeque<>(List.of("a".repeat(26).getBytes(UTF_8), new byte[0], "b".getBytes(UTF_8)));
-            return Response.stream("text/plain", chunks::poll);
+            return Response.fromChunks("text/plain", chunks::poll);
         });
         startServer(LIMITS);
         String head =
                 "HTTP/1.1 200 OK\r\naccess-control-allow-origin: *\r\ncache-control: no-store\r\ncontent-type: text/plain\r\n";
         String chunkedHead = head + "transfer-encoding: chunked\r\n\r\n";
-        assertThat(exchange("PUT /echo/x HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 1\r\n\r\ny"
+        assertThat(exchangeMessages("PUT /echo/x HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 1\r\n\r\ny"
                         + "HEAD /echo/literal HTTP/1.1\r\n\r\nHEAD /stream HTTP/1.1\r\n\r\n"
                         + "GET /stream HTTP/1.1\r\n\r\nGET /stream HTTP/1.0\r\n\r\nGET /echo/literal HTTP/1.1\r\n\r\n"))
                 .isEqualTo("HTTP/1.1 100 Continue\r\n\r\n" + head + "content-length: 2\r\n\r\nxy"
@@ -260,14 +261,15 @@ class HttpServerTest implements CommitGate {
     @Test
     void streamFollowsTheReaderAndAFailureTruncatesIt() throws Exception {
         AtomicInteger chunkCount = new AtomicInteger();
-        router.add(
+        router.addRoute(
                 "GET",
                 "/stream",
-                _ -> Response.stream("text/plain", () -> chunkCount.incrementAndGet() > 500 ? null : new byte[65_536]));
-        router.add(
+                _ -> Response.fromChunks(
+                        "text/plain", () -> chunkCount.incrementAndGet() > 500 ? null : new byte[65_536]));
+        router.addRoute(
                 "GET",
                 "/broken",
-                _ -> Response.stream("text/plain", () -> {
+                _ -> Response.fromChunks("text/plain", () -> {
                     throw new IllegalStateException("injected failure");
                 }));
         startServer(LIMITS);
@@ -278,35 +280,39 @@ class HttpServerTest implements CommitGate {
             assertThat(response.length()).isGreaterThan(500 * 65_536);
             assertThat(response.endsWith("\r\n0\r\n\r\n")).isTrue();
         }
-        assertThat(exchange("GET /broken HTTP/1.1\r\n\r\n")).contains("chunked").doesNotContain("\r\n0\r\n");
+        assertThat(exchangeMessages("GET /broken HTTP/1.1\r\n\r\n"))
+                .contains("chunked")
+                .doesNotContain("\r\n0\r\n");
     }
 
     @Test
     void pathAndQueryMustBeUtf8() throws IOException {
-        router.add("GET", "/query", request -> createText(request.getQueryParameter("text")));
+        router.addRoute("GET", "/query", request -> createText(request.getQueryParameter("text")));
         startServer(LIMITS);
         for (String prefix : List.of("PUT /echo/", "GET /query?text=")) {
             for (String invalidText : List.of("%ff", "%c3", "%ed%a0%80", "%c0%af", "%ef%bf%bd%fe")) {
-                assertThat(exchange(prefix + invalidText + " HTTP/1.0\r\n\r\n")).contains(" 400 ", "M_INVALID_PARAM");
+                assertThat(exchangeMessages(prefix + invalidText + " HTTP/1.0\r\n\r\n"))
+                        .contains(" 400 ", "M_INVALID_PARAM");
             }
-            assertThat(exchange(prefix + "%c3%a9é%ef%bf%bd HTTP/1.0\r\n\r\n").getBytes(StandardCharsets.ISO_8859_1))
+            assertThat(exchangeMessages(prefix + "%c3%a9é%ef%bf%bd HTTP/1.0\r\n\r\n")
+                            .getBytes(StandardCharsets.ISO_8859_1))
                     .endsWith("\néé\uFFFD".getBytes(UTF_8));
         }
     }
 
     @Test
     void streamIsNotChunkedForHttp10AndIsRefusedAboveTheBufferLimit() throws Exception {
-        router.add("GET", "/stream", _ -> {
+        router.addRoute("GET", "/stream", _ -> {
             ArrayDeque<byte[]> chunks = new ArrayDeque<>(List.of("one".getBytes(UTF_8), "two".getBytes(UTF_8)));
-            return Response.stream("text/plain", chunks::poll);
+            return Response.fromChunks("text/plain", chunks::poll);
         });
         startServer(LIMITS);
-        assertThat(exchange("GET /stream HTTP/1.0\r\n\r\n"))
+        assertThat(exchangeMessages("GET /stream HTTP/1.0\r\n\r\n"))
                 .endsWith("\r\n\r\nonetwo")
                 .doesNotContain("chunked");
         try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\n\r\n")) {
             waitUntil(() -> server.bufferedResponseBytes > 0);
-            assertThat(exchange("GET /stream HTTP/1.0\r\n\r\n")).contains(" 429 ");
+            assertThat(exchangeMessages("GET /stream HTTP/1.0\r\n\r\n")).contains(" 429 ");
         }
     }
 
@@ -350,13 +356,14 @@ class HttpServerTest implements CommitGate {
 
     private void startTlsServer(HttpLimits limits) throws Exception {
         SigningKey signingKey = SigningKey.generate();
-        ServerCertificate issued = new CertificateAuthority(signingKey).issue("a.test", signingKey.getPublicKey(), 1);
+        ServerCertificate issued =
+                new CertificateAuthority(signingKey).issueCertificate("a.test", signingKey.getPublicKey(), 1);
         PrivateKey key =
                 KeyFactory.getInstance("Ed25519").generatePrivate(new PKCS8EncodedKeySpec(signingKey.toPkcs8()));
         X509Certificate certificate = (X509Certificate)
                 CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(issued.encoded()));
         server = new HttpServer(eventLoop, this, router, limits);
-        address = server.bind(
+        address = server.bindListener(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         SslContextBuilder.forServer(key, certificate).build())
                 .join();
@@ -364,7 +371,7 @@ class HttpServerTest implements CommitGate {
 
     private void startServer(HttpLimits limits) {
         server = new HttpServer(eventLoop, this, router, limits);
-        address = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+        address = server.bindListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .join();
     }
 
@@ -376,7 +383,7 @@ class HttpServerTest implements CommitGate {
     }
 
     /** Returns everything that the server sends until it closes the connection. */
-    private String exchange(String text) throws IOException {
+    private String exchangeMessages(String text) throws IOException {
         try (Socket socket = sendRequest(text)) {
             return readText(socket);
         }
@@ -393,6 +400,6 @@ class HttpServerTest implements CommitGate {
     }
 
     private static Response createText(String text) {
-        return Response.of("text/plain", text.getBytes(UTF_8));
+        return Response.fromBytes("text/plain", text.getBytes(UTF_8));
     }
 }

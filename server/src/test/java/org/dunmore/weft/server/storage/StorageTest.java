@@ -111,7 +111,7 @@ class StorageTest {
             CompletableFuture<Void> durable = fixture.runOnLoop(() -> {
                 fixture.committer.getStore().put(KEY, KEY);
                 CompletableFuture<Void> waiter = fixture.committer.awaitDurable();
-                fixture.committer.abort(new IllegalStateException("injected"));
+                fixture.committer.abortCommits(new IllegalStateException("injected"));
                 return waiter;
             });
             assertThatThrownBy(durable::join).hasRootCauseMessage("injected");

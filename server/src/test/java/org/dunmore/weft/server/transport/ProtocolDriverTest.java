@@ -159,9 +159,9 @@ class ProtocolDriverTest {
                                 null,
                                 false,
                                 null);
-                        pending.add(connection);
+                        pending.addConnection(connection);
                         results.add(pending.admitStart(connection));
-                        pending.remove(connection);
+                        pending.removeConnection(connection);
                     }
                     return results;
                 })

@@ -38,11 +38,11 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
 
     ScriptedPeer(String name, CertificateAuthority issuer, TrustRoot trustRoot) {
         SigningKey key = SigningKey.generate();
-        FederationTls tls =
-                new FederationTls(new ServerIdentity(issuer.issue(name, key.getPublicKey(), 1), key), trustRoot);
+        FederationTls tls = new FederationTls(
+                new ServerIdentity(issuer.issueCertificate(name, key.getPublicKey(), 1), key), trustRoot);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         driver = new ProtocolDriver(this, eventLoop, tls, loopback, this, cause -> inputs.add("failed " + cause));
-        address = Sockets.listen(eventLoop, new InetSocketAddress(loopback, 0), driver::acceptChannel)
+        address = Sockets.openListener(eventLoop, new InetSocketAddress(loopback, 0), driver::acceptChannel)
                 .join();
     }
 

@@ -46,7 +46,7 @@ public final class Accounts {
     public CompletableFuture<Void> resetPassword(String localpart, String password) {
         String userId = toUserId(localpart);
         if (!hasUser(userId)) {
-            throw MatrixException.notFound("user " + userId + " does not exist");
+            throw MatrixException.createNotFoundError("user " + userId + " does not exist");
         }
         return hashPassword(password).thenAccept(passwordHash -> {
             storeAccount(userId, passwordHash);
@@ -103,7 +103,7 @@ public final class Accounts {
         JsonNode oldHash = findPasswordHash(userId);
         return hashPassword(password).thenAccept(newHash -> {
             if (!Objects.equals(oldHash, findPasswordHash(userId))) {
-                throw MatrixException.forbidden("another request has changed the password");
+                throw MatrixException.createForbiddenError("another request has changed the password");
             }
             storeAccount(userId, newHash);
         });

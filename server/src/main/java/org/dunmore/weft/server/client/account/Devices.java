@@ -41,7 +41,7 @@ public final class Devices {
     }
 
     /** Returns the session of the request's access token, or throws {@link MatrixException}. */
-    Session authenticate(Request request) {
+    Session authenticateRequest(Request request) {
         return getSession(Secrets.hashToken(request.getAccessToken()));
     }
 
@@ -126,7 +126,7 @@ public final class Devices {
     private ObjectNode getStoredDevice(String userId, String deviceId) {
         ObjectNode device = devices.find(userId, deviceId);
         if (device == null) {
-            throw MatrixException.notFound("the user has no device with this ID");
+            throw MatrixException.createNotFoundError("the user has no device with this ID");
         }
         return device;
     }

@@ -9,11 +9,11 @@ final class InteractiveAuth {
     private InteractiveAuth() {}
 
     static Response requestStage(String stage) {
-        return Response.json(createChallenge(stage)).withStatus(401);
+        return Response.fromJson(createChallenge(stage)).withStatus(401);
     }
 
     static Response refuseAttempt(String stage, String message) {
-        return Response.json(
+        return Response.fromJson(
                         createChallenge(stage).put("errcode", "M_FORBIDDEN").put("error", message))
                 .withStatus(401);
     }

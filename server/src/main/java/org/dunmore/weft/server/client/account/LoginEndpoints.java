@@ -52,24 +52,24 @@ public final class LoginEndpoints {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.getRouter().add("GET", SessionRouter.PREFIX + "/login", _ -> {
+        routes.getRouter().addRoute("GET", SessionRouter.PREFIX + "/login", _ -> {
             ObjectNode response = JsonFields.createObject();
             response.putArray("flows").addObject().put("type", PASSWORD_TYPE);
-            return Response.json(response);
+            return Response.fromJson(response);
         });
-        routes.getRouter().addAsync("POST", SessionRouter.PREFIX + "/login", this::logIn);
-        routes.add(
+        routes.getRouter().addAsyncRoute("POST", SessionRouter.PREFIX + "/login", this::logIn);
+        routes.addRoute(
                 "GET",
                 "/account/whoami",
-                (_, session) -> Response.json(JsonFields.createObject()
+                (_, session) -> Response.fromJson(JsonFields.createObject()
                         .put("user_id", session.userId())
                         .put("device_id", session.deviceId())));
-        routes.addAsyncWrite("POST", "/account/password", this::changePassword);
-        routes.addWrite("POST", "/logout", (_, session) -> {
+        routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
+        routes.addWriteRoute("POST", "/logout", (_, session) -> {
             devices.deleteDevice(session.userId(), session.deviceId());
             return Response.EMPTY_OBJECT;
         });
-        routes.addWrite("POST", "/logout/all", (_, session) -> {
+        routes.addWriteRoute("POST", "/logout/all", (_, session) -> {
             devices.deleteAllDevices(session.userId(), null);
             return Response.EMPTY_OBJECT;
         });
@@ -77,17 +77,17 @@ public final class LoginEndpoints {
     }
 
     private void addDeviceRoutes(SessionRouter routes) {
-        routes.add(
+        routes.addRoute(
                 "GET",
                 "/devices",
-                (_, session) -> Response.json(Map.of("devices", devices.listDevices(session.userId()))));
-        routes.add(
+                (_, session) -> Response.fromJson(Map.of("devices", devices.listDevices(session.userId()))));
+        routes.addRoute(
                 "GET",
                 "/devices/{deviceId}",
                 (request, session) ->
-                        Response.json(devices.getDevice(session.userId(), request.getPathParameter("deviceId"))));
-        routes.addWrite("PUT", "/devices/{deviceId}", this::renameDevice);
-        routes.addAsyncWrite(
+                        Response.fromJson(devices.getDevice(session.userId(), request.getPathParameter("deviceId"))));
+        routes.addWriteRoute("PUT", "/devices/{deviceId}", this::renameDevice);
+        routes.addAsyncWriteRoute(
                 "DELETE",
                 "/devices/{deviceId}",
                 (request, session) -> deleteDevices(
@@ -95,7 +95,7 @@ public final class LoginEndpoints {
                         JsonFields.parseOptionalBody(request),
                         session,
                         List.of(request.getPathParameter("deviceId"))));
-        routes.addAsyncWrite("POST", "/delete_devices", (request, session) -> {
+        routes.addAsyncWriteRoute("POST", "/delete_devices", (request, session) -> {
             JsonFields body = JsonFields.parseBody(request);
             return deleteDevices(
                     request, body, session, body.requireProperty("devices").getStrings("devices"));
@@ -112,10 +112,10 @@ public final class LoginEndpoints {
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
         return verifyPassword(request, userId, body).thenApply(matches -> {
             if (!matches) {
-                throw MatrixException.forbidden(WRONG_PASSWORD);
+                throw MatrixException.createForbiddenError(WRONG_PASSWORD);
             }
             ClientErrors.requireStorage(context);
-            return Response.json(devices.logIn(userId, device));
+            return Response.fromJson(devices.logIn(userId, device));
         });
     }
 

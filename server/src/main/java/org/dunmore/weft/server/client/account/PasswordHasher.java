@@ -76,7 +76,7 @@ final class PasswordHasher {
             return CompletableFuture.supplyAsync(() -> computeHash(password, settings), worker)
                     .whenCompleteAsync((_, _) -> {}, eventLoop);
         } catch (RejectedExecutionException e) {
-            throw MatrixException.limitExceeded("too many password checks are waiting", BUSY_RETRY_MILLIS);
+            throw MatrixException.createLimitExceededError("too many password checks are waiting", BUSY_RETRY_MILLIS);
         }
     }
 

@@ -36,16 +36,16 @@ public final class RegistrationEndpoints {
     }
 
     public void addRoutes(Router router) {
-        router.addAsync("POST", SessionRouter.PREFIX + "/register", this::registerUser);
-        router.add("GET", SessionRouter.PREFIX + "/register/available", request -> {
+        router.addAsyncRoute("POST", SessionRouter.PREFIX + "/register", this::registerUser);
+        router.addRoute("GET", SessionRouter.PREFIX + "/register/available", request -> {
             admitRequest(request);
             accounts.requireRegistrable(accounts.toUserId(request.getQueryParameter("username")));
-            return Response.json(JsonFields.createObject().put("available", true));
+            return Response.fromJson(JsonFields.createObject().put("available", true));
         });
-        router.add("GET", "/_matrix/client/v1/register/" + TOKEN_STAGE + "/validity", request -> {
+        router.addRoute("GET", "/_matrix/client/v1/register/" + TOKEN_STAGE + "/validity", request -> {
             admitRequest(request);
             boolean valid = tokens.isValid(request.getQueryParameter("token"));
-            return Response.json(JsonFields.createObject().put("valid", valid));
+            return Response.fromJson(JsonFields.createObject().put("valid", valid));
         });
     }
 
@@ -53,7 +53,8 @@ public final class RegistrationEndpoints {
         admitRequest(request);
         String kind = request.findQueryParameter("kind");
         if (kind != null && !kind.equals("user")) {
-            throw MatrixException.forbidden("query parameter kind must be user; this server has no guest accounts");
+            throw MatrixException.createForbiddenError(
+                    "query parameter kind must be user; this server has no guest accounts");
         }
         JsonFields body = JsonFields.parseBody(request);
         String userId = accounts.toUserId(body.getString("username", Secrets.createToken(8)));
@@ -90,13 +91,14 @@ public final class RegistrationEndpoints {
         if (token != null) {
             tokens.consumeToken(token);
         }
-        return Response.json(
+        return Response.fromJson(
                 device == null ? JsonFields.createObject().put("user_id", userId) : devices.logIn(userId, device));
     }
 
     private void admitRequest(Request request) {
         if (context.config().client().registration() == ServerConfig.Registration.CLOSED) {
-            throw MatrixException.forbidden("registration is closed; ask the server's operator for an account");
+            throw MatrixException.createForbiddenError(
+                    "registration is closed; ask the server's operator for an account");
         }
         addressLimiter.acquirePermit(request.getRemoteAddress().getHostAddress());
     }

@@ -24,7 +24,8 @@ public final class RegistrationTokens {
 
     public String createToken(int useCount, long lifetimeMillis) {
         if (useCount <= 0 || lifetimeMillis <= 0) {
-            throw MatrixException.invalidParameter("the use count and the lifetime of a token must be positive");
+            throw MatrixException.createInvalidParameterError(
+                    "the use count and the lifetime of a token must be positive");
         }
         ClientErrors.requireStorage(context);
         String token = Secrets.createToken(TOKEN_BYTES);

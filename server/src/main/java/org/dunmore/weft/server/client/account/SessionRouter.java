@@ -35,8 +35,8 @@ public final class SessionRouter {
         return router;
     }
 
-    public Session authenticate(Request request) {
-        return devices.authenticate(request);
+    public Session authenticateRequest(Request request) {
+        return devices.authenticateRequest(request);
     }
 
     /** Throws {@link MatrixException} if the access token with {@code tokenHash} has been revoked. */
@@ -44,23 +44,25 @@ public final class SessionRouter {
         var _ = devices.getSession(tokenHash);
     }
 
-    public void add(String method, String pattern, BiFunction<Request, Session, Response> handler) {
-        router.add(method, PREFIX + pattern, request -> handler.apply(request, devices.authenticate(request)));
+    public void addRoute(String method, String pattern, BiFunction<Request, Session, Response> handler) {
+        router.addRoute(
+                method, PREFIX + pattern, request -> handler.apply(request, devices.authenticateRequest(request)));
     }
 
-    public void addAsync(
+    public void addAsyncRoute(
             String method, String pattern, BiFunction<Request, Session, CompletableFuture<Response>> handler) {
-        router.addAsync(method, PREFIX + pattern, request -> handler.apply(request, devices.authenticate(request)));
+        router.addAsyncRoute(
+                method, PREFIX + pattern, request -> handler.apply(request, devices.authenticateRequest(request)));
     }
 
     /** Adds an endpoint that runs after {@link #admitWrite}. */
-    public void addWrite(String method, String pattern, BiFunction<Request, Session, Response> handler) {
-        addAsyncWrite(method, pattern, handler.andThen(CompletableFuture::completedFuture));
+    public void addWriteRoute(String method, String pattern, BiFunction<Request, Session, Response> handler) {
+        addAsyncWriteRoute(method, pattern, handler.andThen(CompletableFuture::completedFuture));
     }
 
-    public void addAsyncWrite(
+    public void addAsyncWriteRoute(
             String method, String pattern, BiFunction<Request, Session, CompletableFuture<Response>> handler) {
-        addAsync(method, pattern, (request, session) -> {
+        addAsyncRoute(method, pattern, (request, session) -> {
             admitWrite(session);
             return handler.apply(request, session);
         });
@@ -75,7 +77,7 @@ public final class SessionRouter {
     /** Returns the path parameter {@code userId}, which must be the session's user. */
     public static String requireOwnUserId(Request request, Session session) {
         if (!request.getPathParameter("userId").equals(session.userId())) {
-            throw MatrixException.forbidden("path parameter userId must be " + session.userId());
+            throw MatrixException.createForbiddenError("path parameter userId must be " + session.userId());
         }
         return session.userId();
     }

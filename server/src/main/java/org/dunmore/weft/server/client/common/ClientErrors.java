@@ -22,11 +22,11 @@ public final class ClientErrors {
     public static Throwable mapException(Throwable exception) {
         String message = String.valueOf(exception.getMessage());
         return switch (exception) {
-            case UnauthorizedException _ -> MatrixException.forbidden(message);
+            case UnauthorizedException _ -> MatrixException.createForbiddenError(message);
             case RemoteFailureException failure ->
                 switch (failure.getReason()) {
-                    case NOT_FOUND -> MatrixException.notFound(message);
-                    case FORBIDDEN -> MatrixException.forbidden(message);
+                    case NOT_FOUND -> MatrixException.createNotFoundError(message);
+                    case FORBIDDEN -> MatrixException.createForbiddenError(message);
                     case UNREACHABLE -> new MatrixException(502, "M_UNKNOWN", message);
                 };
             default -> exception;

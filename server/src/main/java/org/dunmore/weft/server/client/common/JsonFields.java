@@ -28,9 +28,10 @@ public record JsonFields(ObjectNode object) {
             return new JsonFields(object);
         }
         if (isJson(request.getBody())) {
-            throw MatrixException.badJson("the request body must be a JSON object in valid UTF-8, without duplicate"
-                    + " names, unpaired surrogates or oversized numbers, and at most " + Json.MAX_DEPTH
-                    + " levels deep");
+            throw MatrixException.createBadJsonError(
+                    "the request body must be a JSON object in valid UTF-8, without duplicate"
+                            + " names, unpaired surrogates or oversized numbers, and at most " + Json.MAX_DEPTH
+                            + " levels deep");
         }
         throw new MatrixException(400, "M_NOT_JSON", "the request body is not JSON");
     }
@@ -40,7 +41,7 @@ public record JsonFields(ObjectNode object) {
     }
 
     /** Returns compact UTF-8 with the properties in their order of insertion. */
-    public static byte[] serialize(JsonNode value) {
+    public static byte[] serializeValue(JsonNode value) {
         return Json.MAPPER.writeValueAsBytes(value);
     }
 
@@ -107,20 +108,21 @@ public record JsonFields(ObjectNode object) {
 
     public static String requireMaxBytes(String name, String value, int maxBytes) {
         if (value.getBytes(UTF_8).length > maxBytes) {
-            throw MatrixException.invalidParameter(name + " exceeds " + maxBytes + " bytes");
+            throw MatrixException.createInvalidParameterError(name + " exceeds " + maxBytes + " bytes");
         }
         return value;
     }
 
     public static void requireSize(String description, byte[] value, int maxBytes) {
         if (value.length > maxBytes) {
-            throw MatrixException.tooLarge(description + " has " + value.length + " bytes; the limit is " + maxBytes);
+            throw MatrixException.createTooLargeError(
+                    description + " has " + value.length + " bytes; the limit is " + maxBytes);
         }
     }
 
     public static String requireUserId(String name, String value) {
         if (!Identifiers.isUserId(value)) {
-            throw MatrixException.invalidParameter(name + " must be a user ID of the form @name:server");
+            throw MatrixException.createInvalidParameterError(name + " must be a user ID of the form @name:server");
         }
         return value;
     }
@@ -137,14 +139,14 @@ public record JsonFields(ObjectNode object) {
             return null;
         }
         if (!hasType.test(value)) {
-            throw MatrixException.badJson(name + " must be " + expectedType);
+            throw MatrixException.createBadJsonError(name + " must be " + expectedType);
         }
         return value;
     }
 
     private static <T> T requirePresent(String name, @Nullable T value) {
         if (value == null) {
-            throw MatrixException.missingParameter(name);
+            throw MatrixException.createMissingParameterError(name);
         }
         return value;
     }

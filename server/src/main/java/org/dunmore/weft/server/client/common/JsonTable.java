@@ -31,7 +31,7 @@ public final class JsonTable {
     }
 
     public void put(ObjectNode value, String... key) {
-        store.put(encodeKey(key), JsonFields.serialize(value));
+        store.put(encodeKey(key), JsonFields.serializeValue(value));
     }
 
     public void delete(String... key) {
@@ -58,7 +58,7 @@ public final class JsonTable {
         int[] count = {0};
         store.scanPrefix(encodeKey(keyPrefix), (_, _) -> ++count[0] < maxCount);
         if (count[0] >= maxCount) {
-            throw MatrixException.tooLarge("the limit of " + maxCount + " " + description + " is reached");
+            throw MatrixException.createTooLargeError("the limit of " + maxCount + " " + description + " is reached");
         }
     }
 

@@ -32,7 +32,7 @@ public final class RateLimiter {
         long newFullAtMillis = Math.max(nowMillis, fullAtMillis.getOrDefault(key, 0L)) + intervalMillis;
         long retryAfterMillis = newFullAtMillis - nowMillis - burstCount * intervalMillis;
         if (retryAfterMillis > 0) {
-            throw MatrixException.limitExceeded("too many " + description, retryAfterMillis);
+            throw MatrixException.createLimitExceededError("too many " + description, retryAfterMillis);
         }
         fullAtMillis.put(key, newFullAtMillis);
     }

@@ -19,7 +19,7 @@ public final class RemoteQueries {
 
     public RemoteQueries(ServerContext context) {
         this.context = context;
-        context.gateway().setQueryHandler((_, request) -> JsonFields.serialize(answerPeer(request)));
+        context.gateway().setQueryHandler((_, request) -> JsonFields.serializeValue(answerPeer(request)));
     }
 
     /** Sets the function that answers queries of {@code type}. It throws {@link MatrixException} if it has no answer. */
@@ -35,18 +35,18 @@ public final class RemoteQueries {
     public <T> CompletableFuture<T> sendQuery(
             String serverName, String type, ObjectNode arguments, Function<JsonFields, T> resultParser) {
         if (!Identifiers.isServerName(serverName)) {
-            throw MatrixException.invalidParameter("the server name is malformed");
+            throw MatrixException.createInvalidParameterError("the server name is malformed");
         }
         JsonFields query = new JsonFields(arguments.put("type", type));
         if (serverName.equals(context.serverName())) {
             return CompletableFuture.completedFuture(resultParser.apply(new JsonFields(runQuery(query))));
         }
         return context.gateway()
-                .query(serverName, JsonFields.serialize(arguments))
+                .sendQuery(serverName, JsonFields.serializeValue(arguments))
                 .thenApply(response -> {
                     ObjectNode result = Json.parseObject(response);
                     if (result != null && result.has("errcode")) {
-                        throw MatrixException.notFound(serverName + " has no such " + type);
+                        throw MatrixException.createNotFoundError(serverName + " has no such " + type);
                     }
                     try {
                         if (result != null) {
@@ -71,7 +71,7 @@ public final class RemoteQueries {
     private ObjectNode runQuery(JsonFields query) {
         Function<JsonFields, ObjectNode> handler = handlers.get(query.getString("type"));
         if (handler == null) {
-            throw MatrixException.invalidParameter("unknown query type");
+            throw MatrixException.createInvalidParameterError("unknown query type");
         }
         return handler.apply(query);
     }

@@ -54,18 +54,18 @@ public final class Aliases {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.getRouter().addAsync("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
+        routes.getRouter().addAsyncRoute("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
             String alias = requireAlias(request.getPathParameter("alias"));
             if (!isLocal(alias)) {
-                routes.authenticate(request);
+                routes.authenticateRequest(request);
             }
-            return resolveAlias(alias).thenApply(resolved -> Response.json(resolved.toJson()));
+            return resolveAlias(alias).thenApply(resolved -> Response.fromJson(resolved.toJson()));
         });
-        routes.addWrite("PUT", "/directory/room/{alias}", this::createAlias);
-        routes.addWrite("DELETE", "/directory/room/{alias}", this::deleteAlias);
-        routes.add("GET", "/rooms/{roomId}/aliases", (request, session) -> {
+        routes.addWriteRoute("PUT", "/directory/room/{alias}", this::createAlias);
+        routes.addWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
+        routes.addRoute("GET", "/rooms/{roomId}/aliases", (request, session) -> {
             Room room = rooms.getReadableRoom(RoomAccess.parseRoomId(request), session.userId());
-            return Response.json(Map.of(
+            return Response.fromJson(Map.of(
                     "aliases",
                     aliasesByRoom.list(room.getId().toString()).stream()
                             .map(entry -> entry.get("alias"))
@@ -84,7 +84,7 @@ public final class Aliases {
     /** Returns whether {@code alias} exists. Throws {@link MatrixException} if it is not a valid local alias. */
     boolean isTaken(String alias) {
         if (!isLocal(requireAlias(alias))) {
-            throw MatrixException.invalidParameter("the alias must end with :" + context.serverName());
+            throw MatrixException.createInvalidParameterError("the alias must end with :" + context.serverName());
         }
         return aliases.contains(alias);
     }
@@ -136,7 +136,7 @@ public final class Aliases {
         try {
             roomId = RoomId.parse(JsonFields.parseBody(request).getString("room_id"));
         } catch (MalformedDataException e) {
-            throw MatrixException.invalidParameter("room_id: " + e.getMessage());
+            throw MatrixException.createInvalidParameterError("room_id: " + e.getMessage());
         }
         Room room = rooms.getJoinedRoom(roomId, session.userId());
         aliasesByRoom.requireCountBelow(MAX_ALIASES_PER_ROOM, "aliases for a room", roomId.toString());
@@ -150,7 +150,8 @@ public final class Aliases {
         Room room = getRoom(entry);
         if (!entry.get("creator").stringValue().equals(session.userId())
                 && !canManageAddresses(room, session.userId())) {
-            throw MatrixException.forbidden("only its creator or a moderator of the room can delete an alias");
+            throw MatrixException.createForbiddenError(
+                    "only its creator or a moderator of the room can delete an alias");
         }
         aliases.delete(alias);
         aliasesByRoom.delete(room.getId().toString(), alias);
@@ -169,7 +170,7 @@ public final class Aliases {
     private ObjectNode getEntry(String alias) {
         ObjectNode entry = aliases.find(alias);
         if (entry == null) {
-            throw MatrixException.notFound("the alias does not exist");
+            throw MatrixException.createNotFoundError("the alias does not exist");
         }
         return entry;
     }
@@ -186,7 +187,8 @@ public final class Aliases {
     private static String requireAlias(String alias) {
         JsonFields.requireMaxBytes("the alias", alias, Identifiers.MAX_BYTES);
         if (!ALIAS_PATTERN.matcher(alias).matches() || !Identifiers.isServerName(Identifiers.getServerName(alias))) {
-            throw MatrixException.invalidParameter("an alias must have the form #name:server, without whitespace");
+            throw MatrixException.createInvalidParameterError(
+                    "an alias must have the form #name:server, without whitespace");
         }
         return alias;
     }

@@ -32,7 +32,7 @@ public final class CreateRoomEndpoint {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addWrite("POST", "/createRoom", this::createRoom);
+        routes.addWriteRoute("POST", "/createRoom", this::createRoom);
     }
 
     private Response createRoom(Request request, Session session) {
@@ -57,7 +57,7 @@ public final class CreateRoomEndpoint {
         if (isPublished) {
             directory.setPublished(room.getId(), true);
         }
-        return Response.json(
+        return Response.fromJson(
                 JsonFields.createObject().put("room_id", room.getId().toString()));
     }
 

@@ -146,7 +146,7 @@ final class DeclinedInvites {
 
     private static boolean isPending(String userId, Room room, Decline decline) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null && member.id().equals(decline.inviteId);
+        return member != null && member.getId().equals(decline.inviteId);
     }
 
     private void putDecline(Key key, Decline decline) {

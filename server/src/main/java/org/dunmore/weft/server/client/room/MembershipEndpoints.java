@@ -32,25 +32,25 @@ public final class MembershipEndpoints {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addAsyncWrite("POST", "/join/{roomId}", this::joinByIdOrAlias);
-        routes.addAsyncWrite(
+        routes.addAsyncWriteRoute("POST", "/join/{roomId}", this::joinByIdOrAlias);
+        routes.addAsyncWriteRoute(
                 "POST",
                 "/rooms/{roomId}/join",
                 (request, session) -> joinRoom(request, session, RoomAccess.parseRoomId(request), List.of()));
-        routes.addAsyncWrite(
+        routes.addAsyncWriteRoute(
                 "POST",
                 "/rooms/{roomId}/leave",
                 (request, session) -> memberships
                         .leaveRoom(RoomAccess.parseRoomId(request), session.userId(), parseReason(request))
                         .thenApply(_ -> Response.EMPTY_OBJECT));
-        routes.addWrite("POST", "/rooms/{roomId}/forget", (request, session) -> {
+        routes.addWriteRoute("POST", "/rooms/{roomId}/forget", (request, session) -> {
             memberships.forgetRoom(RoomAccess.parseRoomId(request), session.userId());
             return Response.EMPTY_OBJECT;
         });
-        routes.add(
+        routes.addRoute(
                 "GET",
                 "/joined_rooms",
-                (_, session) -> Response.json(Map.of(
+                (_, session) -> Response.fromJson(Map.of(
                         "joined_rooms",
                         rooms.listJoinedRooms(session.userId()).stream()
                                 .map(room -> room.getId().toString())
@@ -60,7 +60,7 @@ public final class MembershipEndpoints {
         // Kick and unban author the same event, so each must refuse to act as the other.
         addTargetedRoute(routes, "kick", Membership.LEAVE, (target, membership) -> {
             if (!Memberships.isPresent(membership)) {
-                throw MatrixException.forbidden("user " + target + " is not in the room");
+                throw MatrixException.createForbiddenError("user " + target + " is not in the room");
             }
         });
         addTargetedRoute(routes, "unban", Membership.LEAVE, (target, membership) -> {
@@ -73,7 +73,7 @@ public final class MembershipEndpoints {
     /** Adds an endpoint that sets the membership of {@code user_id}. {@code targetCheck} gets the current one. */
     private void addTargetedRoute(
             SessionRouter routes, String action, Membership newMembership, BiConsumer<String, Membership> targetCheck) {
-        routes.addAsyncWrite("POST", "/rooms/{roomId}/" + action, (request, session) -> {
+        routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/" + action, (request, session) -> {
             RoomId roomId = RoomAccess.parseRoomId(request);
             JsonFields body = JsonFields.parseBody(request);
             String target = JsonFields.requireUserId("user_id", body.getString("user_id"));
@@ -106,7 +106,7 @@ public final class MembershipEndpoints {
                 .toList();
         return memberships
                 .joinRoom(roomId, session.userId(), candidateServers, parseReason(request))
-                .thenApply(_ -> Response.json(JsonFields.createObject().put("room_id", roomId.toString())));
+                .thenApply(_ -> Response.fromJson(JsonFields.createObject().put("room_id", roomId.toString())));
     }
 
     private static @Nullable String parseReason(Request request) {

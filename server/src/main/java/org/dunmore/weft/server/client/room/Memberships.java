@@ -46,7 +46,7 @@ public final class Memberships {
     /** Returns whether the user has forgotten the room and has not been invited or joined since. */
     public boolean isForgotten(String userId, Room room) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        if (member == null || isPresent(member.membership())) {
+        if (member == null || isPresent(member.getMembership())) {
             return false;
         }
         ObjectNode forgotten = forgottenRooms.find(userId, room.getId().toString());
@@ -55,9 +55,9 @@ public final class Memberships {
         }
         int roomLength = forgotten.get("room_length").intValue();
         for (StateEvent event = member;
-                event != null && event.position() >= roomLength;
+                event != null && event.getPosition() >= roomLength;
                 event = event.getReplacedEvent()) {
-            if (isPresent(event.membership())) {
+            if (isPresent(event.getMembership())) {
                 return false;
             }
         }
@@ -135,7 +135,7 @@ public final class Memberships {
         if (Membership.parse(content.path("membership").stringValue("")) == Membership.INVITE
                 && Identifiers.getServerName(userId).equals(context.serverName())
                 && !accounts.hasUser(userId)) {
-            throw MatrixException.invalidParameter("user " + userId + " does not exist");
+            throw MatrixException.createInvalidParameterError("user " + userId + " does not exist");
         }
     }
 

@@ -36,33 +36,33 @@ public final class Profiles {
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
             if (!accounts.hasUser(userId)) {
-                throw MatrixException.notFound("the user does not exist");
+                throw MatrixException.createNotFoundError("the user does not exist");
             }
             return getLocalProfile(userId);
         });
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addAsync(
+        routes.addAsyncRoute(
                 "GET",
                 "/profile/{userId}",
-                (request, _) -> fetchProfile(request).thenApply(Response::json));
-        routes.addAsync(
+                (request, _) -> fetchProfile(request).thenApply(Response::fromJson));
+        routes.addAsyncRoute(
                 "GET",
                 "/profile/{userId}/{field}",
                 (request, _) -> fetchProfile(request).thenApply(profile -> {
                     if (!profile.has(request.getPathParameter("field"))) {
-                        throw MatrixException.notFound("the profile has no such field");
+                        throw MatrixException.createNotFoundError("the profile has no such field");
                     }
-                    return Response.json(profile);
+                    return Response.fromJson(profile);
                 }));
-        routes.addAsyncWrite(
+        routes.addAsyncWriteRoute(
                 "PUT",
                 "/profile/{userId}/{field}",
                 (request, session) -> setProfile(
                         requireOwnDisplayName(request, session),
                         parseProfile(JsonFields.parseBody(request).requireProperty(DISPLAY_NAME))));
-        routes.addAsyncWrite(
+        routes.addAsyncWriteRoute(
                 "DELETE",
                 "/profile/{userId}/{field}",
                 (request, session) -> setProfile(requireOwnDisplayName(request, session), JsonFields.createObject()));
@@ -86,7 +86,7 @@ public final class Profiles {
     private static String requireOwnDisplayName(Request request, Session session) {
         String userId = SessionRouter.requireOwnUserId(request, session);
         if (!request.getPathParameter("field").equals(DISPLAY_NAME)) {
-            throw MatrixException.forbidden("the only profile field of this server is " + DISPLAY_NAME);
+            throw MatrixException.createForbiddenError("the only profile field of this server is " + DISPLAY_NAME);
         }
         return userId;
     }

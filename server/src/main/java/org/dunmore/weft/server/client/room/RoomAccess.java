@@ -62,11 +62,11 @@ public final class RoomAccess {
         try {
             position = room.findPosition(EventId.parse(eventId));
         } catch (MalformedDataException e) {
-            throw MatrixException.invalidParameter("event ID: " + e.getMessage());
+            throw MatrixException.createInvalidParameterError("event ID: " + e.getMessage());
         }
         StoredEvent event = position < 0 ? null : room.getEvent(position);
         if (event == null || !event.isAccepted() || event.isMerge()) {
-            throw MatrixException.notFound("the room has no event " + eventId);
+            throw MatrixException.createNotFoundError("the room has no event " + eventId);
         }
         return event;
     }
@@ -76,7 +76,7 @@ public final class RoomAccess {
         StateEvent event = room.getCurrentState().get(type, stateKey);
         return event == null
                 ? JsonFields.createObject()
-                : Contents.parseContent(room.getEvent(event.position()).getBody());
+                : Contents.parseContent(room.getEvent(event.getPosition()).getBody());
     }
 
     /** Completes with the room when this server may author events in it. */
@@ -98,16 +98,17 @@ public final class RoomAccess {
 
     static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
         if (type.isEmpty()) {
-            throw MatrixException.invalidParameter("the event type must not be empty");
+            throw MatrixException.createInvalidParameterError("the event type must not be empty");
         }
         if (type.equals("m.room.encryption") && stateKey != null) {
             // This event cannot be undone, and without key exchange nobody could read the room's later messages.
-            throw MatrixException.forbidden("this server does not offer end-to-end encryption");
+            throw MatrixException.createForbiddenError("this server does not offer end-to-end encryption");
         }
         if (type.equals("m.room.server_acl") && stateKey != null) {
-            throw MatrixException.forbidden("servers do not enforce m.room.server_acl; seal the server instead");
+            throw MatrixException.createForbiddenError(
+                    "servers do not enforce m.room.server_acl; seal the server instead");
         }
-        byte[] encodedContent = JsonFields.serialize(content);
+        byte[] encodedContent = JsonFields.serializeValue(content);
         JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
         JsonFields.requireSize("the event type", type.getBytes(UTF_8), Identifiers.MAX_BYTES);
         if (stateKey != null) {
@@ -136,6 +137,6 @@ public final class RoomAccess {
     }
 
     private static MatrixException createNotJoinedError() {
-        return MatrixException.forbidden("the user is not joined to the room");
+        return MatrixException.createForbiddenError("the user is not joined to the room");
     }
 }

@@ -50,20 +50,20 @@ public final class RoomDirectory {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.add("GET", "/directory/list/room/{roomId}", (request, _) -> {
+        routes.addRoute("GET", "/directory/list/room/{roomId}", (request, _) -> {
             boolean isPublished =
                     publishedRooms.contains(getRoom(request).getId().toString());
-            return Response.json(JsonFields.createObject().put("visibility", isPublished ? "public" : "private"));
+            return Response.fromJson(JsonFields.createObject().put("visibility", isPublished ? "public" : "private"));
         });
-        routes.addWrite("PUT", "/directory/list/room/{roomId}", (request, session) -> {
+        routes.addWriteRoute("PUT", "/directory/list/room/{roomId}", (request, session) -> {
             Room room = getRoom(request);
             if (!Aliases.canManageAddresses(room, session.userId())) {
-                throw MatrixException.forbidden("only a moderator of the room can change its visibility");
+                throw MatrixException.createForbiddenError("only a moderator of the room can change its visibility");
             }
             setPublished(room.getId(), isPublic(JsonFields.parseBody(request), true));
             return Response.EMPTY_OBJECT;
         });
-        routes.addAsync(
+        routes.addAsyncRoute(
                 "GET",
                 "/publicRooms",
                 (request, _) -> listRooms(
@@ -71,7 +71,7 @@ public final class RoomDirectory {
                         request.getQueryInteger("limit", MAX_PAGE_SIZE, MAX_PAGE_SIZE),
                         request.findQueryParameter("since"),
                         null));
-        routes.addAsync("POST", "/publicRooms", (request, _) -> {
+        routes.addAsyncRoute("POST", "/publicRooms", (request, _) -> {
             JsonFields body = JsonFields.parseBody(request);
             String searchTerm = body.getObjectOrEmpty("filter").findString("generic_search_term", MAX_TEXT_LENGTH);
             return listRooms(request, body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), searchTerm);
@@ -83,7 +83,7 @@ public final class RoomDirectory {
         return switch (body.getString("visibility", defaultValue ? "public" : "private")) {
             case "public" -> true;
             case "private" -> false;
-            default -> throw MatrixException.invalidParameter("visibility must be public or private");
+            default -> throw MatrixException.createInvalidParameterError("visibility must be public or private");
         };
     }
 
@@ -98,7 +98,8 @@ public final class RoomDirectory {
     private CompletableFuture<Response> listRooms(
             Request request, int limit, @Nullable String since, @Nullable String searchTerm) {
         if (since != null && !since.matches("[0-9]{0,9}")) {
-            throw MatrixException.invalidParameter("since must be a next_batch or prev_batch of this directory");
+            throw MatrixException.createInvalidParameterError(
+                    "since must be a next_batch or prev_batch of this directory");
         }
         int offset = since == null || since.isEmpty() ? 0 : Integer.parseInt(since);
         int pageSize = limit == 0 ? MAX_PAGE_SIZE : Math.min(limit, MAX_PAGE_SIZE);
@@ -110,7 +111,7 @@ public final class RoomDirectory {
                         .put("offset", offset)
                         .put("limit", pageSize)
                         .put("search_term", searchTerm),
-                result -> Response.json(renderPage(result, offset, pageSize)));
+                result -> Response.fromJson(renderPage(result, offset, pageSize)));
     }
 
     private static ObjectNode renderPage(JsonFields result, int offset, int pageSize) {
@@ -159,7 +160,7 @@ public final class RoomDirectory {
 
     private ObjectNode describeRoom(Room room) {
         int[] joinedCount = {0};
-        room.getCurrentState().forEach(event -> joinedCount[0] += event.membership() == Membership.JOIN ? 1 : 0);
+        room.getCurrentState().forEach(event -> joinedCount[0] += event.getMembership() == Membership.JOIN ? 1 : 0);
         return JsonFields.createObject()
                 .put("room_id", room.getId().toString())
                 .put("num_joined_members", joinedCount[0])
@@ -176,7 +177,7 @@ public final class RoomDirectory {
             return null;
         }
         RoomView view = views.apply(room);
-        ShownEvent shown = view.showContent(event.position(), view.createDependencies());
+        ShownEvent shown = view.showContent(event.getPosition(), view.createDependencies());
         String text = shown.redaction() != null
                 ? ""
                 : Contents.parseContent(shown.body()).path(property).stringValue("");
@@ -189,7 +190,7 @@ public final class RoomDirectory {
     private Room getRoom(Request request) {
         Room room = context.rooms().findRoom(RoomAccess.parseRoomId(request));
         if (room == null) {
-            throw MatrixException.notFound("this server does not know the room");
+            throw MatrixException.createNotFoundError("this server does not know the room");
         }
         return room;
     }

@@ -79,14 +79,14 @@ final class RoomPlan {
         String preset =
                 request.getString("preset", RoomDirectory.isPublic(request, false) ? PUBLIC_PRESET : "private_chat");
         if (!PRESETS.contains(preset)) {
-            throw MatrixException.invalidParameter("preset must be one of " + PRESETS);
+            throw MatrixException.createInvalidParameterError("preset must be one of " + PRESETS);
         }
         return preset;
     }
 
     private List<String> parseInvitees() {
         if (!request.getObjects("invite_3pid").isEmpty()) {
-            throw MatrixException.invalidParameter("invite_3pid is not supported");
+            throw MatrixException.createInvalidParameterError("invite_3pid is not supported");
         }
         return limitCount("invite", request.getStrings("invite"), MAX_INVITES).stream()
                 .map(userId -> JsonFields.requireUserId("each element of invite", userId))
@@ -160,7 +160,8 @@ final class RoomPlan {
 
     private static <T> List<T> limitCount(String name, List<T> elements, int maxCount) {
         if (elements.size() > maxCount) {
-            throw MatrixException.tooLarge(name + " has " + elements.size() + " elements; the limit is " + maxCount);
+            throw MatrixException.createTooLargeError(
+                    name + " has " + elements.size() + " elements; the limit is " + maxCount);
         }
         return elements;
     }

@@ -44,11 +44,11 @@ public final class SendEndpoints {
     }
 
     public void addRoutes() {
-        routes.addAsync("PUT", "/rooms/{roomId}/send/{eventType}/{txnId}", (request, session) -> {
+        routes.addAsyncRoute("PUT", "/rooms/{roomId}/send/{eventType}/{txnId}", (request, session) -> {
             String type = request.getPathParameter("eventType");
             return sendMessage(request, session, "send/" + type, type, () -> JsonFields.parseBody(request));
         });
-        routes.addAsync("PUT", "/rooms/{roomId}/redact/{eventId}/{txnId}", (request, session) -> {
+        routes.addAsyncRoute("PUT", "/rooms/{roomId}/redact/{eventId}/{txnId}", (request, session) -> {
             String targetId = request.getPathParameter("eventId");
             return sendMessage(
                     request,
@@ -58,8 +58,8 @@ public final class SendEndpoints {
                     () -> new JsonFields(
                             JsonFields.parseOptionalBody(request).object().put("redacts", targetId)));
         });
-        routes.addAsyncWrite("PUT", "/rooms/{roomId}/state/{eventType}", this::sendState);
-        routes.addAsyncWrite("PUT", "/rooms/{roomId}/state/{eventType}/{stateKey}", this::sendState);
+        routes.addAsyncWriteRoute("PUT", "/rooms/{roomId}/state/{eventType}", this::sendState);
+        routes.addAsyncWriteRoute("PUT", "/rooms/{roomId}/state/{eventType}/{stateKey}", this::sendState);
     }
 
     /** The body is parsed after the wait for the room, because a tree can take 50 times the bytes that HTTP limits. */
@@ -68,7 +68,7 @@ public final class SendEndpoints {
         String transactionId = request.getPathParameter("txnId");
         if (JsonFields.requireMaxBytes("txnId", transactionId, Identifiers.MAX_BYTES)
                 .isEmpty()) {
-            throw MatrixException.missingParameter("txnId");
+            throw MatrixException.createMissingParameterError("txnId");
         }
         Transactions.Transaction transaction = new Transactions.Transaction(session, endpoint, transactionId);
         return rooms.prepareRoom(RoomAccess.parseRoomId(request)).thenApply(room -> {
@@ -94,7 +94,7 @@ public final class SendEndpoints {
         StoredEvent target = RoomAccess.getEvent(room, targetId);
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         if (!target.getBody().sender().equals(userId) && levels.getUserLevel(userId) < levels.getRedactLevel()) {
-            throw MatrixException.forbidden("the sender's power level is below the redact level");
+            throw MatrixException.createForbiddenError("the sender's power level is below the redact level");
         }
     }
 
@@ -135,6 +135,6 @@ public final class SendEndpoints {
     }
 
     private static Response createResponse(StoredEvent event) {
-        return Response.json(("{\"event_id\":\"" + event.getId() + "\"}").getBytes(UTF_8));
+        return Response.fromJson(("{\"event_id\":\"" + event.getId() + "\"}").getBytes(UTF_8));
     }
 }

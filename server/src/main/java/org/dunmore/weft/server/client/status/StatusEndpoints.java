@@ -45,13 +45,13 @@ public final class StatusEndpoints {
     }
 
     public void addRoutes() {
-        routes.getRouter().add("GET", PREFIX + "/status", this::getStatus);
-        routes.getRouter().add("GET", PREFIX + "/late", this::listLateMessages);
-        routes.getRouter().addAsync("GET", PREFIX + "/holders/{eventId}", this::countHolders);
+        routes.getRouter().addRoute("GET", PREFIX + "/status", this::getStatus);
+        routes.getRouter().addRoute("GET", PREFIX + "/late", this::listLateMessages);
+        routes.getRouter().addAsyncRoute("GET", PREFIX + "/holders/{eventId}", this::countHolders);
     }
 
     private Response getStatus(Request request) {
-        Room room = getRoom(request, routes.authenticate(request));
+        Room room = getRoom(request, routes.authenticateRequest(request));
         RoomGateway.RoomStatus status = context.gateway().getRoomStatus(room.getId());
         ObjectNode response = JsonFields.createObject()
                 .put("server_ts", context.time().getWallMillis())
@@ -62,18 +62,18 @@ public final class StatusEndpoints {
         new TreeMap<>(status.unreachableSince())
                 .forEach((name, sinceMillis) ->
                         unreachable.addObject().put("server", name).put("since_ts", sinceMillis));
-        return Response.json(response);
+        return Response.fromJson(response);
     }
 
     private CompletableFuture<Response> countHolders(Request request) {
-        Session session = routes.authenticate(request);
+        Session session = routes.authenticateRequest(request);
         Room room = getRoom(request, session);
         EventId eventId =
                 RoomAccess.getEvent(room, request.getPathParameter("eventId")).getId();
         holdersLimiter.acquirePermit(session.userId());
         return context.gateway()
                 .countHolders(room.getId(), eventId)
-                .thenApply(holderCount -> Response.json(JsonFields.createObject()
+                .thenApply(holderCount -> Response.fromJson(JsonFields.createObject()
                         .put("holder_count", holderCount)
                         .put(
                                 "server_count",
@@ -82,7 +82,7 @@ public final class StatusEndpoints {
 
     /** Lists only what arrived during the user's current membership: a join's download of history is not late. */
     private Response listLateMessages(Request request) {
-        Session session = routes.authenticate(request);
+        Session session = routes.authenticateRequest(request);
         Room room = getRoom(request, session);
         LateArrivals.Page page = lateArrivals.listMessages(
                 room,
@@ -95,13 +95,13 @@ public final class StatusEndpoints {
                 .forEach(message -> chunk.addObject()
                         .put("event_id", message.event().getId().toString())
                         .put("received_ts", message.arrivalMillis()));
-        return Response.json(
+        return Response.fromJson(
                 page.nextEndPosition() > 0 ? response.put("end", Integer.toString(page.nextEndPosition())) : response);
     }
 
     private static int findJoinPosition(Room room, String userId) {
         return Memberships.findFirstJoin(requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, userId)))
-                .position();
+                .getPosition();
     }
 
     private Room getRoom(Request request, Session session) {

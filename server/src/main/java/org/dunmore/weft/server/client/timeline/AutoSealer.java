@@ -31,7 +31,7 @@ final class AutoSealer {
 
     private void pollPolicy(AutoSealPolicy policy) {
         if (context.commitGate().isStorageAvailable()) {
-            for (AutoSealPolicy.Action action : policy.poll()) {
+            for (AutoSealPolicy.Action action : policy.pollActions()) {
                 var _ = context.gateway()
                         .prepareSend(action.room().getId())
                         .thenRun(() -> authorSeal(action.room(), action.body()));

@@ -63,7 +63,7 @@ record EventFilter(
     static JsonNode parseInline(String text) {
         JsonNode filter = Json.parseObject(text.getBytes(UTF_8));
         if (filter == null) {
-            throw MatrixException.invalidParameter("query parameter filter is not a JSON object");
+            throw MatrixException.createInvalidParameterError("query parameter filter is not a JSON object");
         }
         return filter;
     }
@@ -151,7 +151,7 @@ record EventFilter(
             JsonNode filter, String name, Predicate<JsonNode> hasType, String expectedType) {
         JsonNode value = filter.path(name);
         if (!value.isMissingNode() && !value.isNull() && !hasType.test(value)) {
-            throw MatrixException.invalidParameter("filter property " + name + " must be " + expectedType);
+            throw MatrixException.createInvalidParameterError("filter property " + name + " must be " + expectedType);
         }
         return value;
     }

@@ -70,9 +70,9 @@ final class EventRenderer {
         }
         StateEvent replaced = findReplacedEvent(room, shown);
         if (replaced != null) {
-            output.writeString("replaces_state", replaced.id().toString());
+            output.writeString("replaces_state", replaced.getId().toString());
             output.writeName("prev_content")
-                    .writeRaw(renderContent(room, view.showContent(replaced.position(), dependencies)).json);
+                    .writeRaw(renderContent(room, view.showContent(replaced.getPosition(), dependencies)).json);
         }
         StoredEvent redaction = shown.redaction();
         if (redaction != null) {

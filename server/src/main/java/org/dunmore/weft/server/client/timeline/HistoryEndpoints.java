@@ -28,7 +28,7 @@ final class HistoryEndpoints {
         RoomReader reader = services.openReader(request);
         String direction = Objects.requireNonNullElse(request.findQueryParameter("dir"), "f");
         if (!direction.equals("b") && !direction.equals("f")) {
-            throw MatrixException.invalidParameter("query parameter dir must be b or f");
+            throw MatrixException.createInvalidParameterError("query parameter dir must be b or f");
         }
         EventFilter filter = EventFilter.fromRequest(request);
         HistoryToken from = HistoryToken.fromRequest(request, "from", reader);
@@ -48,7 +48,7 @@ final class HistoryEndpoints {
         RoomReader reader = openEventReader(request);
         JsonOutput output = new JsonOutput(512);
         reader.writeRoomEvent(readRequestedEvent(request, reader), output);
-        return Response.json(output.getBytes().toByteArray());
+        return Response.fromJson(output.getBytes().toByteArray());
     }
 
     CompletableFuture<Response> getContext(Request request) {
@@ -89,10 +89,11 @@ final class HistoryEndpoints {
                     StateStream.selectEvents(
                             state,
                             stateEvent -> (!filter.lazyLoadMembers()
-                                            || !stateEvent.type().equals(EventTypes.MEMBER)
-                                            || senders.contains(stateEvent.stateKey()))
+                                            || !stateEvent.getType().equals(EventTypes.MEMBER)
+                                            || senders.contains(stateEvent.getStateKey()))
                                     && (filter.acceptsAllEvents()
-                                            || filter.acceptsEvent(latestReader.readStateEvent(stateEvent.position())))
+                                            || filter.acceptsEvent(
+                                                    latestReader.readStateEvent(stateEvent.getPosition())))
                                     && filter.acceptsRoom(reader.getRoom().getId())));
         });
     }
@@ -108,7 +109,7 @@ final class HistoryEndpoints {
             return remaining.isEmpty() ? reader : null;
         });
         request.setDisconnectListener(
-                () -> future.completeExceptionally(MatrixException.notFound("the client disconnected")));
+                () -> future.completeExceptionally(MatrixException.createNotFoundError("the client disconnected")));
         return future;
     }
 
@@ -125,17 +126,17 @@ final class HistoryEndpoints {
             for (String sender : RenderedEvent.collectSenders(scan.getEvents())) {
                 StateEvent member = state.get(EventTypes.MEMBER, sender);
                 if (member != null && output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
-                    reader.writeRoomEvent(reader.readStateEvent(member.position()), output);
+                    reader.writeRoomEvent(reader.readStateEvent(member.getPosition()), output);
                 }
             }
             output.endArray();
         }
-        return Response.json(output.endObject().getBytes().toByteArray());
+        return Response.fromJson(output.endObject().getBytes().toByteArray());
     }
 
     /** The specification answers /event with 404 also if the room is forbidden. */
     private RoomReader openEventReader(Request request) {
-        Viewer viewer = services.userData().authenticate(request);
+        Viewer viewer = services.userData().authenticateRequest(request);
         Room room = services.rooms().findRoom(request.parsePathParameter("roomId", RoomId::parse));
         RoomReader reader = room == null ? null : services.openReader(viewer, room);
         if (reader == null || reader.isForgotten()) {
@@ -154,6 +155,6 @@ final class HistoryEndpoints {
     }
 
     private static MatrixException createNotFound() {
-        return MatrixException.notFound("this server has no such event, or the user may not see it");
+        return MatrixException.createNotFoundError("this server has no such event, or the user may not see it");
     }
 }

@@ -110,8 +110,8 @@ final class HistoryScan {
         if (cursor.beforeAnchor() == backward) {
             return position;
         }
-        IntList neighbours = order.readPositions(position, !backward, 0, Integer.MAX_VALUE, 1);
-        return neighbours.isEmpty() ? HistoryOrder.NO_ANCHOR : neighbours.getInt(0);
+        IntList neighbors = order.readPositions(position, !backward, 0, Integer.MAX_VALUE, 1);
+        return neighbors.isEmpty() ? HistoryOrder.NO_ANCHOR : neighbors.getInt(0);
     }
 
     private boolean isBeyondStop(int comparison) {

@@ -72,6 +72,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
     }
 
     private static MatrixException createRefusal(String parameterName) {
-        return MatrixException.invalidParameter("query parameter " + parameterName + " is not a token for this room");
+        return MatrixException.createInvalidParameterError(
+                "query parameter " + parameterName + " is not a token for this room");
     }
 }

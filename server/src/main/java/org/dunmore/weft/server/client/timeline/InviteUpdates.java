@@ -40,7 +40,7 @@ final class InviteUpdates {
         StateEvent member = requireNonNull(reader.access().getMemberEvent());
         invites.put(
                 reader.getRoom().getId(),
-                new Invite(member.membership(), member.id(), () -> stripState(reader, member)));
+                new Invite(member.getMembership(), member.getId(), () -> stripState(reader, member)));
     }
 
     void addRemoteInvite(RoomGateway.RemoteInvite invite) {
@@ -104,10 +104,10 @@ final class InviteUpdates {
         ViewDependencies dependencies = reader.view().createDependencies();
         Stream<@Nullable StateEvent> description =
                 StateUpdate.DESCRIPTION_TYPES.stream().map(type -> state.get(type, ""));
-        return Stream.concat(description, Stream.of(state.get(EventTypes.MEMBER, member.sender()), member))
+        return Stream.concat(description, Stream.of(state.get(EventTypes.MEMBER, member.getSender()), member))
                 .filter(Objects::nonNull)
                 .distinct()
-                .map(event -> reader.view().showContent(event.position(), dependencies))
+                .map(event -> reader.view().showContent(event.getPosition(), dependencies))
                 .map(shown -> EventRenderer.renderStripped(shown.body(), shown.redaction() != null))
                 .toList();
     }

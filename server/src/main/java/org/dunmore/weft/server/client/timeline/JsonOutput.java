@@ -25,27 +25,27 @@ final class JsonOutput {
     }
 
     JsonOutput beginObject() {
-        return begin('{');
+        return beginContainer('{');
     }
 
     JsonOutput beginObject(String name) {
-        return writeName(name).begin('{');
+        return writeName(name).beginContainer('{');
     }
 
     JsonOutput endObject() {
-        return end('}');
+        return endContainer('}');
     }
 
     JsonOutput beginArray() {
-        return begin('[');
+        return beginContainer('[');
     }
 
     JsonOutput beginArray(String name) {
-        return writeName(name).begin('[');
+        return writeName(name).beginContainer('[');
     }
 
     JsonOutput endArray() {
-        return end(']');
+        return endContainer(']');
     }
 
     /** Writes a property name that needs no escaping. */
@@ -130,13 +130,13 @@ final class JsonOutput {
         return bytes.writeBytes(encoded);
     }
 
-    private JsonOutput begin(char bracket) {
+    private JsonOutput beginContainer(char bracket) {
         beginValue().writeByte(bracket);
         needsComma = false;
         return this;
     }
 
-    private JsonOutput end(char bracket) {
+    private JsonOutput endContainer(char bracket) {
         bytes.writeByte(bracket);
         needsComma = true;
         return this;

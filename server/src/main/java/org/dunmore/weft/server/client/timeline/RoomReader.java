@@ -27,7 +27,7 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
     RoomState getStateAfter(int position) {
         // The viewer's own member event is visible even if the state around it is not, as for a ban after a leave.
         StateEvent member = access.getMemberEvent();
-        return !access.isJoined() && member != null && member.position() == position
+        return !access.isJoined() && member != null && member.getPosition() == position
                 ? getReadableState()
                 : getRoom().getState(getRoom().getEvent(position).getFrontierAfter());
     }
@@ -55,7 +55,7 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
 
     /** Returns whether clients get {@code event} as state. They would apply a redaction without checking it. */
     static boolean isServedState(StateEvent event) {
-        return !event.type().equals(EventTypes.REDACTION);
+        return !event.getType().equals(EventTypes.REDACTION);
     }
 
     /** Writes {@code event} as /sync has it. */

@@ -46,17 +46,17 @@ final class RoomSummaries {
         List<StateEvent> members = new ArrayList<>();
         List<StateEvent> formerMembers = new ArrayList<>();
         room.getCurrentState().forEach(event -> {
-            switch (event.membership()) {
+            switch (event.getMembership()) {
                 case JOIN, INVITE -> members.add(event);
                 case LEAVE, BAN -> formerMembers.add(event);
                 case NONE, KNOCK -> {}
             }
         });
         int joinedCount = (int) members.stream()
-                .filter(event -> event.membership() == Membership.JOIN)
+                .filter(event -> event.getMembership() == Membership.JOIN)
                 .count();
         List<String> firstMembers = (members.size() > 1 ? members : formerMembers)
-                .stream().limit(HERO_COUNT + 1).map(StateEvent::stateKey).toList();
+                .stream().limit(HERO_COUNT + 1).map(StateEvent::getStateKey).toList();
         return new Summary(room.getCurrentFrontier(), joinedCount, members.size() - joinedCount, firstMembers);
     }
 }

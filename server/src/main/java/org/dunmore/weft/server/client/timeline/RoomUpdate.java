@@ -148,8 +148,8 @@ final class RoomUpdate {
     /** Ends the timeline with the user's present member event, which may lie outside the readable range. */
     void addFinalMembership() {
         StateEvent member = requireNonNull(reader.access().getMemberEvent());
-        if (timeline.isEmpty() || timeline.getLast().position() != member.position()) {
-            trailingEvents.add(reader.readStateEvent(member.position()));
+        if (timeline.isEmpty() || timeline.getLast().position() != member.getPosition()) {
+            trailingEvents.add(reader.readStateEvent(member.getPosition()));
         }
     }
 

@@ -36,14 +36,14 @@ final class StateEndpoints {
         String stateKey = Objects.requireNonNullElse(request.findPathParameter("stateKey"), "");
         StateEvent event = reader.getReadableState().get(request.getPathParameter("eventType"), stateKey);
         if (event == null || !RoomReader.isServedState(event)) {
-            throw MatrixException.notFound("the room's state has no event with this type and state key");
+            throw MatrixException.createNotFoundError("the room's state has no event with this type and state key");
         }
         if (!"event".equals(request.findQueryParameter("format"))) {
-            return Response.json(readContent(reader, event));
+            return Response.fromJson(readContent(reader, event));
         }
         JsonOutput output = new JsonOutput(512);
-        reader.writeRoomEvent(reader.readStateEvent(event.position()), output);
-        return Response.json(output.getBytes().toByteArray());
+        reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output);
+        return Response.fromJson(output.getBytes().toByteArray());
     }
 
     /** Ignores {@code at}: the readable state is at least as new, and /sync will bring the client to it. */
@@ -57,7 +57,7 @@ final class StateEndpoints {
                 : membership != excluded || membership == included;
         List<StateEvent> members = StateStream.selectEvents(
                 reader.getReadableState(),
-                event -> event.type().equals(EventTypes.MEMBER) && isSelected.test(event.membership()));
+                event -> event.getType().equals(EventTypes.MEMBER) && isSelected.test(event.getMembership()));
         return StateStream.streamEvents(
                 request, reader, new JsonOutput(4096).beginObject().beginArray("chunk"), "]}", members);
     }
@@ -65,11 +65,11 @@ final class StateEndpoints {
     Response getJoinedMembers(Request request) {
         RoomReader reader = services.openReader(request);
         if (!reader.access().isJoined()) {
-            throw MatrixException.forbidden("the user is not joined to this room");
+            throw MatrixException.createForbiddenError("the user is not joined to this room");
         }
         JsonOutput output = new JsonOutput(4096).beginObject().beginObject("joined");
         List<StateEvent> members =
-                StateStream.selectEvents(reader.getReadableState(), event -> event.membership() == Membership.JOIN);
+                StateStream.selectEvents(reader.getReadableState(), event -> event.getMembership() == Membership.JOIN);
         return StateStream.streamValues(request, output, "}}", members, member -> {
             JsonNode content = readContent(reader, member);
             ObjectNode profile = Json.MAPPER.createObjectNode();
@@ -78,13 +78,13 @@ final class StateEndpoints {
             if (content.path("avatar_url").isString()) {
                 profile.set("avatar_url", content.get("avatar_url"));
             }
-            output.writeEscapedName(member.stateKey()).writeRaw(Json.MAPPER.writeValueAsBytes(profile));
+            output.writeEscapedName(member.getStateKey()).writeRaw(Json.MAPPER.writeValueAsBytes(profile));
         });
     }
 
     private static JsonNode readContent(RoomReader reader, StateEvent event) {
         return Json.MAPPER
-                .readTree(reader.readStateEvent(event.position()).json())
+                .readTree(reader.readStateEvent(event.getPosition()).json())
                 .path("content");
     }
 
@@ -92,7 +92,7 @@ final class StateEndpoints {
         String text = request.findQueryParameter(parameterName);
         Membership membership = text == null ? Membership.NONE : Membership.parse(text);
         if (text != null && membership == Membership.NONE) {
-            throw MatrixException.invalidParameter(
+            throw MatrixException.createInvalidParameterError(
                     "query parameter " + parameterName + " must be join, invite, knock, leave or ban");
         }
         return membership;

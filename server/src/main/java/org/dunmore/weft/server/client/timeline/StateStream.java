@@ -49,7 +49,7 @@ final class StateStream implements Response.ChunkSource {
                 events.add(event);
             }
         });
-        events.sort(Comparator.comparingInt(StateEvent::position));
+        events.sort(Comparator.comparingInt(StateEvent::getPosition));
         return events;
     }
 
@@ -61,7 +61,7 @@ final class StateStream implements Response.ChunkSource {
                 output,
                 suffix,
                 events,
-                event -> reader.writeRoomEvent(reader.readStateEvent(event.position()), output));
+                event -> reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output));
     }
 
     /** Like {@link #streamEvents}, with what {@code eventWriter} writes to {@code output} for each event. */
@@ -72,7 +72,7 @@ final class StateStream implements Response.ChunkSource {
             List<StateEvent> events,
             Consumer<StateEvent> eventWriter) {
         ContentCoding coding = request.getResponseCoding();
-        return Response.stream("application/json", new StateStream(output, suffix, events, eventWriter, coding))
+        return Response.fromChunks("application/json", new StateStream(output, suffix, events, eventWriter, coding))
                 .withCoding(coding);
     }
 

@@ -76,16 +76,16 @@ final class StateUpdate {
             target.forEachDifference(room.getState(cursor.frontier()), (oldEvent, newEvent) -> {
                 StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
                 if (newEvent == null) {
-                    removedPositionsByKey.put(List.of(changed.type(), changed.stateKey()), changed.position());
-                } else if (changed.position() < endPosition
-                        && (!skipsMembers || !changed.type().equals(EventTypes.MEMBER) || isEssential(changed))) {
+                    removedPositionsByKey.put(List.of(changed.getType(), changed.getStateKey()), changed.getPosition());
+                } else if (changed.getPosition() < endPosition
+                        && (!skipsMembers || !changed.getType().equals(EventTypes.MEMBER) || isEssential(changed))) {
                     addEvent(changed);
                 }
             });
         }
         if (startPosition != RoomCursor.NONE) {
             target.forEach(event -> {
-                if (event.position() >= startPosition && event.position() < endPosition) {
+                if (event.getPosition() >= startPosition && event.getPosition() < endPosition) {
                     addEvent(event);
                 }
             });
@@ -97,7 +97,7 @@ final class StateUpdate {
                 StateEvent winner = target.get(row.type(), row.stateKey());
                 if (winner == null) {
                     removedPositionsByKey.put(List.of(row.type(), row.stateKey()), row.position());
-                } else if (winner.position() != row.position() && winner.position() < endPosition) {
+                } else if (winner.getPosition() != row.position() && winner.getPosition() < endPosition) {
                     addEvent(winner);
                 }
             }
@@ -109,7 +109,7 @@ final class StateUpdate {
         for (StateRow row : rows) {
             StateEvent winner = target.get(row.type(), row.stateKey());
             int position = row.position();
-            if (winner != null && winner.position() == position) {
+            if (winner != null && winner.getPosition() == position) {
                 if (options.useStateAfter() || !shownPositions.contains(position)) {
                     addEvent(winner);
                 }
@@ -117,8 +117,8 @@ final class StateUpdate {
                     && shownPositions.contains(position)
                     && !options.useStateAfter()) {
                 boolean winnerFollows = winner != null
-                        && winner.position() > position
-                        && (winner.position() >= endPosition || shownPositions.contains(winner.position()));
+                        && winner.getPosition() > position
+                        && (winner.getPosition() >= endPosition || shownPositions.contains(winner.getPosition()));
                 correctionPosition = winnerFollows ? RoomCursor.NONE : position;
             }
         }
@@ -135,7 +135,8 @@ final class StateUpdate {
             String stateKey = event.stateKey();
             if (stateKey != null && laterKeys.add(List.of(event.type(), stateKey))) {
                 StateEvent winner = target.get(event.type(), stateKey);
-                if (winner == null || (winner.position() != event.position() && winner.position() < endPosition)) {
+                if (winner == null
+                        || (winner.getPosition() != event.position() && winner.getPosition() < endPosition)) {
                     return index + 1;
                 }
             }
@@ -148,7 +149,7 @@ final class StateUpdate {
         IntSet shownPositions = collectStatePositions(options.useStateAfter() ? List.of() : window);
         for (int position : shownPositions) {
             StateEvent event = eventsByPosition.remove(position);
-            while (event != null && shownPositions.contains(event.position())) {
+            while (event != null && shownPositions.contains(event.getPosition())) {
                 event = event.getReplacedEvent();
             }
             if (event != null) {
@@ -161,7 +162,7 @@ final class StateUpdate {
     void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
         for (String userId : hasAllMembers ? List.<String>of() : userIds.get()) {
             StateEvent member = target.get(EventTypes.MEMBER, userId);
-            if (member != null && member.position() < endPosition) {
+            if (member != null && member.getPosition() < endPosition) {
                 addEvent(member);
             }
         }
@@ -172,11 +173,11 @@ final class StateUpdate {
         int byteCount = 0;
         for (StateEvent event : eventsByPosition.values()) {
             if (byteCount < MAX_BYTES || isEssential(event)) {
-                RenderedEvent rendered = reader.readStateEvent(event.position());
+                RenderedEvent rendered = reader.readStateEvent(event.getPosition());
                 byteCount += rendered.json().length;
                 addRenderedEvent(rendered);
             } else if (resumePosition == RoomCursor.NONE) {
-                resumePosition = event.position();
+                resumePosition = event.getPosition();
             }
         }
         removedPositionsByKey.forEach((key, position) -> {
@@ -198,7 +199,7 @@ final class StateUpdate {
 
     private void addEvent(StateEvent event) {
         if (RoomReader.isServedState(event)) {
-            eventsByPosition.put(event.position(), event);
+            eventsByPosition.put(event.getPosition(), event);
         }
     }
 
@@ -209,10 +210,11 @@ final class StateUpdate {
     }
 
     private boolean isEssential(StateEvent event) {
-        return event.type().equals(EventTypes.MEMBER)
-                ? event.stateKey().equals(reader.viewer().userId())
-                : event.stateKey().isEmpty()
-                        && (event.type().equals(EventTypes.POWER_LEVELS) || DESCRIPTION_TYPES.contains(event.type()));
+        return event.getType().equals(EventTypes.MEMBER)
+                ? event.getStateKey().equals(reader.viewer().userId())
+                : event.getStateKey().isEmpty()
+                        && (event.getType().equals(EventTypes.POWER_LEVELS)
+                                || DESCRIPTION_TYPES.contains(event.getType()));
     }
 
     static IntSet collectStatePositions(List<RenderedEvent> events) {

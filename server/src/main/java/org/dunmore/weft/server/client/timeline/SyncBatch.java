@@ -193,7 +193,7 @@ final class SyncBatch {
 
         StateEvent join = access.findLatestJoin();
         if (join != null) {
-            latestJoinTimestamp = Math.max(latestJoinTimestamp, join.timestamp());
+            latestJoinTimestamp = Math.max(latestJoinTimestamp, join.getTimestamp());
         }
         boolean isPending = access.getMembership() == Membership.INVITE || access.getMembership() == Membership.KNOCK;
         if (cursor != null && join == null) {
@@ -202,10 +202,10 @@ final class SyncBatch {
             hasBacklog |= isPending;
         } else if (cursor != null) {
             pages.add(new Page(reader, options.fullState() ? cursor.forgetState() : cursor, since.streamPosition()));
-        } else if (join != null && !isInitial && join.timestamp() > since.latestJoinTimestamp()) {
+        } else if (join != null && !isInitial && join.getTimestamp() > since.latestJoinTimestamp()) {
             // The window ends with a new join, and everything after it follows in pages.
-            windows.add(new Window(reader, join.position() + 1));
-        } else if (join != null && access.isJoined() && join.timestamp() <= since.replayTimestamp()) {
+            windows.add(new Window(reader, join.getPosition() + 1));
+        } else if (join != null && access.isJoined() && join.getTimestamp() <= since.replayTimestamp()) {
             pages.add(new Page(reader, RoomCursor.START, 0));
         } else if (access.isJoined()
                 || (isInitial && options.includeLeave() && join != null && !isPending && !reader.isForgotten())) {
@@ -300,8 +300,9 @@ final class SyncBatch {
                 roomId,
                 room != null
                                 && member != null
-                                && (member.membership() == Membership.LEAVE || member.membership() == Membership.BAN)
-                        ? services.openReader(viewer, room).readStateEvent(member.position())
+                                && (member.getMembership() == Membership.LEAVE
+                                        || member.getMembership() == Membership.BAN)
+                        ? services.openReader(viewer, room).readStateEvent(member.getPosition())
                         : EventRenderer.renderLeave(
                                 viewer.userId(),
                                 roomId + viewer.userId() + since.invites().get(roomId),

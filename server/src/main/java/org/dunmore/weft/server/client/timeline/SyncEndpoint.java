@@ -37,10 +37,10 @@ final class SyncEndpoint {
     }
 
     CompletableFuture<Response> getSync(Request request) {
-        Viewer viewer = services.userData().authenticate(request);
+        Viewer viewer = services.userData().authenticateRequest(request);
         SyncUser user = services.registry().getUser(viewer.userId());
         if (user.pollCount >= MAX_POLLS_PER_USER) {
-            throw MatrixException.limitExceeded(
+            throw MatrixException.createLimitExceededError(
                     "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
         }
         user.lastOptions = SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions);
@@ -52,7 +52,7 @@ final class SyncEndpoint {
                 request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
-        poll.wake();
+        poll.scheduleCheck();
         return poll.response;
     }
 
@@ -97,7 +97,7 @@ final class SyncEndpoint {
         }
 
         @Override
-        public void wake() {
+        public void scheduleCheck() {
             long backlog = countBacklog();
             long earliestMillis = user.lastResponseMillis + MIN_RESPONSE_INTERVAL_MILLIS;
             long now = time.getMonotonicMillis();

@@ -40,7 +40,7 @@ record SyncOptions(
                 ? Json.MAPPER.missingNode()
                 : text.startsWith("{") ? EventFilter.parseInline(text) : userData.findFilter(viewer.userId(), text);
         if (filter == null) {
-            throw MatrixException.invalidParameter("query parameter filter names no filter of this user");
+            throw MatrixException.createInvalidParameterError("query parameter filter names no filter of this user");
         }
         return new Parsed(text, fromFilter(filter, fullState, useStateAfter, request.getResponseCoding()));
     }

@@ -25,7 +25,7 @@ final class SyncOutput {
 
     Response toResponse() {
         if (parts.isEmpty()) {
-            return Response.json(json.getBytes().toByteArray());
+            return Response.fromJson(json.getBytes().toByteArray());
         }
         drainJson();
         BodyWriter writer = coding.createWriter(parts.stream()
@@ -33,7 +33,7 @@ final class SyncOutput {
                 .sum());
         parts.forEach(writer::writePart);
         writer.writeTrailer();
-        return Response.json(writer.takeOutput()).withCoding(coding);
+        return Response.fromJson(writer.takeOutput()).withCoding(coding);
     }
 
     /** Writes array elements that are joined by commas. */

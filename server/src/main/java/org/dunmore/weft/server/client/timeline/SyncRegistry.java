@@ -63,7 +63,7 @@ final class SyncRegistry {
 
     /** Returns the numbers of the rooms whose current state has a member event of the user. */
     int[] getRoomNumbers(String userId, SyncUser user) {
-        memberships.update();
+        memberships.updateIndex();
         if (user.roomNumbers == null) {
             user.roomNumbers = memberships.getRooms(userId).stream()
                     .mapToInt(Room::getNumber)
@@ -117,7 +117,7 @@ final class SyncRegistry {
             membershipUpdateQueued = true;
             workQueue.addLiveTask(() -> {
                 membershipUpdateQueued = false;
-                memberships.update();
+                memberships.updateIndex();
             });
         }
     }

@@ -167,7 +167,7 @@ final class SyncTokens {
     }
 
     private static MatrixException createTokenError(String parameterName) {
-        return MatrixException.invalidParameter(
+        return MatrixException.createInvalidParameterError(
                 "query parameter " + parameterName + " is not a token that this server gave to this user");
     }
 }

@@ -20,7 +20,7 @@ final class SyncUser {
         long getDeadlineMillis();
 
         /** Schedules a check for updates. It must not run that check at once. */
-        void wake();
+        void scheduleCheck();
     }
 
     final IntSet subscribedRoomNumbers = new IntOpenHashSet(2);
@@ -69,7 +69,7 @@ final class SyncUser {
 
     void wakeWaiters() {
         while (!waiters.isEmpty()) {
-            waiters.removeLast().wake();
+            waiters.removeLast().scheduleCheck();
         }
     }
 
@@ -108,7 +108,7 @@ final class SyncUser {
         for (int index = waiters.size() - 1; index >= 0; index--) {
             long deadlineMillis = waiters.get(index).getDeadlineMillis();
             if (deadlineMillis <= time.getMonotonicMillis()) {
-                waiters.remove(index).wake();
+                waiters.remove(index).scheduleCheck();
             } else {
                 ensureTimer(deadlineMillis);
             }

@@ -56,15 +56,15 @@ public final class TimelineApi {
     public void addRoutes(Router router) {
         HistoryEndpoints history = new HistoryEndpoints(services);
         StateEndpoints state = new StateEndpoints(services);
-        router.addAsync("GET", "/_matrix/client/v3/sync", sync::getSync)
-                .addAsync("GET", ROOM_PATH + "/messages", history::getMessages)
-                .add("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
-                .addAsync("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
-                .add("GET", ROOM_PATH + "/state", state::getState)
-                .add("GET", ROOM_PATH + "/state/{eventType}", state::getStateEvent)
-                .add("GET", ROOM_PATH + "/state/{eventType}/{stateKey}", state::getStateEvent)
-                .add("GET", ROOM_PATH + "/members", state::getMembers)
-                .add("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
+        router.addAsyncRoute("GET", "/_matrix/client/v3/sync", sync::getSync)
+                .addAsyncRoute("GET", ROOM_PATH + "/messages", history::getMessages)
+                .addRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
+                .addAsyncRoute("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
+                .addRoute("GET", ROOM_PATH + "/state", state::getState)
+                .addRoute("GET", ROOM_PATH + "/state/{eventType}", state::getStateEvent)
+                .addRoute("GET", ROOM_PATH + "/state/{eventType}/{stateKey}", state::getStateEvent)
+                .addRoute("GET", ROOM_PATH + "/members", state::getMembers)
+                .addRoute("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
     }
 
     /** Call it after each change of the account data of {@code userId}. */

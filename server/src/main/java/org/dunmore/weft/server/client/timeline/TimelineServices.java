@@ -29,11 +29,11 @@ record TimelineServices(
 
     /** Returns a reader for the room in the request's path. An unknown room and a forbidden one look alike. */
     RoomReader openReader(Request request) {
-        Viewer viewer = userData.authenticate(request);
+        Viewer viewer = userData.authenticateRequest(request);
         Room room = rooms.findRoom(request.parsePathParameter("roomId", RoomId::parse));
         RoomReader reader = room == null ? null : openReader(viewer, room);
         if (reader == null || !reader.access().canReadRoom() || reader.isForgotten()) {
-            throw MatrixException.forbidden("the user is not and was not a member of this room");
+            throw MatrixException.createForbiddenError("the user is not and was not a member of this room");
         }
         return reader;
     }

@@ -15,7 +15,7 @@ record UnreadCount(int readPosition, int count) {
     /** Counts the unread messages below {@code endPosition}. */
     static UnreadCount countFromLog(RoomReader reader, int readPosition, int endPosition) {
         StateEvent join = reader.access().findLatestJoin();
-        int lastReadPosition = Math.max(readPosition, join == null ? -1 : join.position());
+        int lastReadPosition = Math.max(readPosition, join == null ? -1 : join.getPosition());
         ViewDependencies dependencies = reader.view().createDependencies();
         UnreadCount unread = new UnreadCount(readPosition, 0);
         for (int position = Math.max(lastReadPosition + 1, endPosition - MAX_SCANNED_EVENTS);

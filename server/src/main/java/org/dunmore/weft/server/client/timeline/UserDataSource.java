@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 /** The data of local users that the reading endpoints need from the rest of the client API. */
 public interface UserDataSource {
     /** Returns the device that sent {@code request}, or throws {@link MatrixException}. */
-    Viewer authenticate(Request request);
+    Viewer authenticateRequest(Request request);
 
     /** Throws {@link MatrixException} if the access token of {@code viewer} has been revoked. */
     void requireValidToken(Viewer viewer);

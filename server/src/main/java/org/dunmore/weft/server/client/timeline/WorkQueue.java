@@ -61,7 +61,7 @@ final class WorkQueue {
         return bulkPaused || (catchingUp && bulkTasks.size() > MAX_UNDELAYED_BULK_TASKS);
     }
 
-    /** Calls {@code slice} now, and then as a bulk task until it returns a result or the future is cancelled. */
+    /** Calls {@code slice} now, and then as a bulk task until it returns a result or the future is canceled. */
     <T> CompletableFuture<T> runSlices(Supplier<@Nullable T> slice) {
         CompletableFuture<T> future = new CompletableFuture<>();
         runSlice(slice, future);

@@ -53,17 +53,17 @@ public final class AccountData {
 
     public void addRoutes(SessionRouter routes) {
         for (String prefix : List.of("/user/{userId}", "/user/{userId}/rooms/{roomId}")) {
-            routes.add("GET", prefix + "/account_data/{type}", this::getEntry);
-            routes.addWrite("PUT", prefix + "/account_data/{type}", this::putEntry);
+            routes.addRoute("GET", prefix + "/account_data/{type}", this::getEntry);
+            routes.addWriteRoute("PUT", prefix + "/account_data/{type}", this::putEntry);
         }
         String tagsPattern = "/user/{userId}/rooms/{roomId}/tags";
-        routes.add("GET", tagsPattern, (request, session) -> Response.json(readTags(request, session)));
-        routes.addWrite(
+        routes.addRoute("GET", tagsPattern, (request, session) -> Response.fromJson(readTags(request, session)));
+        routes.addWriteRoute(
                 "PUT",
                 tagsPattern + "/{tag}",
                 (request, session) -> updateTag(
                         request, session, JsonFields.parseBody(request).object()));
-        routes.addWrite("DELETE", tagsPattern + "/{tag}", (request, session) -> updateTag(request, session, null));
+        routes.addWriteRoute("DELETE", tagsPattern + "/{tag}", (request, session) -> updateTag(request, session, null));
     }
 
     /** Returns the events that changed after {@code sincePosition}: the global ones if {@code room} is null. */
@@ -84,7 +84,7 @@ public final class AccountData {
     }
 
     void storeEntry(String userId, String scope, String type, ObjectNode content) {
-        JsonFields.requireSize("the account data", JsonFields.serialize(content), MAX_CONTENT_BYTES);
+        JsonFields.requireSize("the account data", JsonFields.serializeValue(content), MAX_CONTENT_BYTES);
         ObjectNode replaced = entries.find(userId, scope, type);
         if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
@@ -93,7 +93,7 @@ public final class AccountData {
         int addedBytes = renderEvent(entry).length - (replaced == null ? 0 : renderEvent(replaced).length);
         int byteCount = getUsage(userId).byteCount + addedBytes;
         if (addedBytes > 0 && byteCount > MAX_BYTES_PER_USER) {
-            throw MatrixException.tooLarge(
+            throw MatrixException.createTooLargeError(
                     "the user's account data would have " + byteCount + " bytes; the limit is " + MAX_BYTES_PER_USER);
         }
         long position = stream.incrementAndGet();
@@ -108,9 +108,9 @@ public final class AccountData {
                 parseScope(request),
                 request.getPathParameter("type"));
         if (entry == null) {
-            throw MatrixException.notFound("the user has no account data of this type");
+            throw MatrixException.createNotFoundError("the user has no account data of this type");
         }
-        return Response.json(entry.get("content"));
+        return Response.fromJson(entry.get("content"));
     }
 
     private Response putEntry(Request request, Session session) {
@@ -136,7 +136,7 @@ public final class AccountData {
     private Response updateTag(Request request, Session session, @Nullable ObjectNode value) {
         String tag = JsonFields.requireMaxBytes("tag", request.getPathParameter("tag"), Identifiers.MAX_BYTES);
         if (value != null && value.hasNonNull("order") && !value.get("order").isNumber()) {
-            throw MatrixException.badJson("order must be a number");
+            throw MatrixException.createBadJsonError("order must be a number");
         }
         ObjectNode content = readTags(request, session);
         if (value == null) {
@@ -161,7 +161,7 @@ public final class AccountData {
     }
 
     private static byte[] renderEvent(ObjectNode entry) {
-        return JsonFields.serialize(JsonFields.createObject().setAll(entry).retain("type", "content"));
+        return JsonFields.serializeValue(JsonFields.createObject().setAll(entry).retain("type", "content"));
     }
 
     private static long getPosition(ObjectNode entry) {

@@ -28,14 +28,14 @@ public final class Filters {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addWrite("POST", "/user/{userId}/filter", this::storeFilter);
-        routes.add("GET", "/user/{userId}/filter/{filterId}", (request, session) -> {
+        routes.addWriteRoute("POST", "/user/{userId}/filter", this::storeFilter);
+        routes.addRoute("GET", "/user/{userId}/filter/{filterId}", (request, session) -> {
             ObjectNode filter =
                     findFilter(SessionRouter.requireOwnUserId(request, session), request.getPathParameter("filterId"));
             if (filter == null) {
-                throw MatrixException.notFound("the user has no filter with this ID");
+                throw MatrixException.createNotFoundError("the user has no filter with this ID");
             }
-            return Response.json(filter);
+            return Response.fromJson(filter);
         });
     }
 
@@ -46,7 +46,7 @@ public final class Filters {
     private Response storeFilter(Request request, Session session) {
         String userId = SessionRouter.requireOwnUserId(request, session);
         ObjectNode filter = JsonFields.parseBody(request).object();
-        byte[] encodedFilter = JsonFields.serialize(filter);
+        byte[] encodedFilter = JsonFields.serializeValue(filter);
         JsonFields.requireSize("the filter", encodedFilter, MAX_FILTER_BYTES);
         TimelineApi.validateFilter(filter);
         String filterId = HexFormat.of().formatHex(Sha256.hash(encodedFilter), 0, ID_BYTES);
@@ -54,6 +54,6 @@ public final class Filters {
             filters.requireCountBelow(MAX_FILTERS_PER_USER, "filters for a user", userId);
             filters.put(filter, userId, filterId);
         }
-        return Response.json(JsonFields.createObject().put("filter_id", filterId));
+        return Response.fromJson(JsonFields.createObject().put("filter_id", filterId));
     }
 }

@@ -61,8 +61,8 @@ public final class Receipts {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addWrite("POST", "/rooms/{roomId}/receipt/{receiptType}/{eventId}", this::postReceipt);
-        routes.addWrite("POST", "/rooms/{roomId}/read_markers", this::postReadMarkers);
+        routes.addWriteRoute("POST", "/rooms/{roomId}/receipt/{receiptType}/{eventId}", this::postReceipt);
+        routes.addWriteRoute("POST", "/rooms/{roomId}/read_markers", this::postReadMarkers);
     }
 
     /** Returns an {@code m.receipt} event of what {@code userId} may see after {@code sincePosition}, if anything. */
@@ -83,7 +83,7 @@ public final class Receipts {
         }
         return content.isEmpty()
                 ? null
-                : JsonFields.serialize(
+                : JsonFields.serializeValue(
                         JsonFields.createObject().put("type", "m.receipt").set("content", content));
     }
 
@@ -99,11 +99,12 @@ public final class Receipts {
         Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
         String type = request.getPathParameter("receiptType");
         if (!MARKER_TYPES.contains(type)) {
-            throw MatrixException.invalidParameter("receiptType must be one of " + MARKER_TYPES);
+            throw MatrixException.createInvalidParameterError("receiptType must be one of " + MARKER_TYPES);
         }
         String threadId = JsonFields.parseOptionalBody(request).findString("thread_id", Identifiers.MAX_BYTES);
         if (threadId != null && (threadId.isEmpty() || type.equals(AccountData.FULLY_READ_TYPE))) {
-            throw MatrixException.invalidParameter("thread_id must not be empty, and must be absent for m.fully_read");
+            throw MatrixException.createInvalidParameterError(
+                    "thread_id must not be empty, and must be absent for m.fully_read");
         }
         moveMarker(
                 room, session.userId(), type, RoomAccess.getEvent(room, request.getPathParameter("eventId")), threadId);

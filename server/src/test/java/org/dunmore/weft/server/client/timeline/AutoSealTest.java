@@ -43,7 +43,7 @@ class AutoSealTest extends TwoServerRoom {
     @Test
     void doesNotSealADemotedUserWhoMayStillPost() {
         creator.setLevel(room, bob, 50);
-        heal();
+        healServers();
         creator.setLevel(room, bob, 0);
         sendFromBob("permitted");
 
@@ -90,8 +90,8 @@ class AutoSealTest extends TwoServerRoom {
         evadeUntilSealed();
         sendFromBob("void");
         creator.setMembership(room, bob, "leave");
-        heal();
-        bob.join(room);
+        healServers();
+        bob.joinRoom(room);
         sendFromBob("returned");
 
         assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion", "returned");
@@ -104,12 +104,12 @@ class AutoSealTest extends TwoServerRoom {
         creator.setLevel(room, bob, -1);
         EventId target = bob.sendText(room, "target");
         evadeUntilSealed();
-        bob.redact(room, target);
+        bob.redactEvent(room, target);
         sendFromBob("void");
         assertThat(alice.readTexts(room)).contains("target");
         creator.setLevel(room, bob, 0);
-        heal();
-        bob.redact(room, target);
+        healServers();
+        bob.redactEvent(room, target);
         sendFromBob("returned");
 
         assertThat(alice.readTexts(room)).contains("returned").doesNotContain("target", "void");
@@ -121,7 +121,7 @@ class AutoSealTest extends TwoServerRoom {
         EventId message = alice.sendText(room, "message");
         creator.setState(
                 room, EventTypes.SEAL, "user:" + bob.id(), "{'sealed':true,'ignored_event':'" + message + "'}");
-        heal();
+        healServers();
         sendFromBob("void");
 
         assertThat(alice.readTexts(room)).containsExactly("message");

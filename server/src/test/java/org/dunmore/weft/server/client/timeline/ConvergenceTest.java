@@ -43,7 +43,7 @@ class ConvergenceTest {
     void serversAndClientsConverge(int seed) {
         Random random = new Random(seed);
         setRandomLevels(creator, random);
-        heal();
+        healServers();
         List<SyncClient> observingClients = new ArrayList<>();
         for (TestUser observer : observers) {
             observingClients.add(new SyncClient(observer, room));
@@ -62,14 +62,14 @@ class ConvergenceTest {
                             .assertOk();
                 case 7 -> {
                     if (random.nextInt(8) == 0) {
-                        server.restart(server.store);
+                        server.restartServer(server.store);
                         clients.add(new SyncClient(server.getUser("observer"), room));
                     }
                 }
                 default -> sendRandomEvent(random);
             }
         }
-        heal();
+        healServers();
         clients.forEach(SyncClient::catchUp);
 
         List<JsonNode> history = observers.getFirst().readHistory(room);
@@ -97,7 +97,7 @@ class ConvergenceTest {
         }
         for (TestUser observer : observers) {
             assertThat(observer.readHistory(room)).isEqualTo(history);
-            observer.server().restart(observer.server().store);
+            observer.server().restartServer(observer.server().store);
             assertThat(observer.readHistory(room)).isEqualTo(history);
         }
     }
@@ -109,12 +109,12 @@ class ConvergenceTest {
             switch (random.nextInt(16)) {
                 case 0 -> sender.setMembership(room, target, "ban");
                 case 1, 2 -> sender.setMembership(room, target, "leave");
-                case 3, 4 -> target.join(room);
+                case 3, 4 -> target.joinRoom(room);
                 case 5 -> setRandomLevels(sender, random);
                 case 6 -> sender.setSeal(room, "user:" + target.id(), random.nextInt(3) == 0);
                 case 7 -> sender.setState(room, "org.example.note", "key" + random.nextInt(8), "{}");
                 case 8, 9 ->
-                    sender.redact(room, messageIds.isEmpty() ? EventId.ZERO : selectRandom(messageIds, random));
+                    sender.redactEvent(room, messageIds.isEmpty() ? EventId.ZERO : selectRandom(messageIds, random));
                 default -> messageIds.add(sender.sendText(room, "text" + messageIds.size()));
             }
         } catch (UnauthorizedException e) {
@@ -134,8 +134,8 @@ class ConvergenceTest {
         sender.setState(room, EventTypes.POWER_LEVELS, "", "{'users':{" + users + "}}");
     }
 
-    private void heal() {
-        TestServer.heal(room, servers.toArray(TestServer[]::new));
+    private void healServers() {
+        TestServer.healServers(room, servers.toArray(TestServer[]::new));
     }
 
     private static <T> T selectRandom(List<T> values, Random random) {

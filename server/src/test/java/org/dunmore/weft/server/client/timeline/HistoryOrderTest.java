@@ -43,7 +43,7 @@ class HistoryOrderTest extends TwoServerRoom {
             }
             west.importPack(room, factory.takePack());
             if (random.nextBoolean()) {
-                west.restart(west.store);
+                west.restartServer(west.store);
             }
             List<String> expected = sortNaively(west.getRoom(room));
             assertThat(TestUser.listIds(alice.readPages(room, "", "dir=f&limit=700")))
@@ -56,19 +56,19 @@ class HistoryOrderTest extends TwoServerRoom {
     /** Bug table row 12: an extreme value that the sender chooses does not scramble history. */
     @Test
     void extremeTimestampsKeepTheOrderCausalAndChronological() {
-        long saneMillis = east.wallMillis;
+        long correctMillis = east.wallMillis;
         east.wallMillis = (1L << 53) - 10;
         bob.sendText(room, "future");
         east.wallMillis = 0;
         bob.sendText(room, "past");
         west.pullFrom(east, room);
-        east.wallMillis = saneMillis + 2000;
+        east.wallMillis = correctMillis + 2000;
         carol.sendText(room, "second");
-        west.wallMillis = saneMillis + 1000;
+        west.wallMillis = correctMillis + 1000;
         alice.sendText(room, "first");
-        west.wallMillis = saneMillis + 3000;
+        west.wallMillis = correctMillis + 3000;
         alice.sendText(room, "third");
-        heal();
+        healServers();
 
         assertThat(alice.readTexts(room)).containsExactly("future", "past", "first", "second", "third");
         assertOneHistory();
@@ -81,7 +81,7 @@ class HistoryOrderTest extends TwoServerRoom {
         bob.sendTexts(room, "east", 30);
         SyncClient client = new SyncClient(alice, room);
         String windowToken = client.lastRoom.at("/timeline/prev_batch").stringValue();
-        heal();
+        healServers();
         client.catchUp();
 
         List<JsonNode> received = new ArrayList<>(
@@ -104,13 +104,13 @@ class HistoryOrderTest extends TwoServerRoom {
 
     @Test
     void tokensStayValidWhenLateEventsArrive() {
-        heal();
+        healServers();
         alice.sendTexts(room, "west", 20);
         bob.sendTexts(room, "east", 20);
         JsonNode page = alice.get(room, "/messages?dir=b&limit=10").assertOk();
         String token = page.get("end").stringValue();
-        heal();
-        west.restart(west.store);
+        healServers();
+        west.restartServer(west.store);
 
         List<JsonNode> later = alice.readPages(room, token, "dir=f&limit=3");
         List<JsonNode> all =

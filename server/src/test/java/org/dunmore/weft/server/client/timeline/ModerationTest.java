@@ -14,9 +14,9 @@ class ModerationTest extends TwoServerRoom {
     void redactionReachesClientsAndHistory() {
         EventId target = alice.sendText(room, "secret");
         SyncClient client = new SyncClient(creator, room);
-        EventId redaction = alice.redact(room, target);
+        EventId redaction = alice.redactEvent(room, target);
         client.catchUp();
-        heal();
+        healServers();
 
         assertThat(client.getTexts()).containsExactly("");
         assertThat(carol.getEvent(room, target)
@@ -32,10 +32,10 @@ class ModerationTest extends TwoServerRoom {
     void targetThatArrivesAfterItsRedactionIsServedRedacted() {
         SyncClient client = new SyncClient(alice, room);
         EventId target = bob.sendText(room, "late");
-        EventId redaction = creator.redact(room, target);
+        EventId redaction = creator.redactEvent(room, target);
         alice.get(room, "/event/" + redaction).assertError(404, "M_NOT_FOUND");
-        west.restart(west.store);
-        heal();
+        west.restartServer(west.store);
+        healServers();
         client.catchUp();
 
         assertThat(client.getTexts()).containsExactly("");
@@ -46,14 +46,14 @@ class ModerationTest extends TwoServerRoom {
     @Test
     void redactionWithoutPowerIsNeverShownEvenAfterAPromotion() {
         EventId target = alice.sendText(room, "kept");
-        heal();
+        healServers();
         SyncClient client = new SyncClient(alice, room);
-        bob.redact(room, target);
-        heal();
+        bob.redactEvent(room, target);
+        healServers();
         creator.setLevel(room, bob, 50);
-        heal();
+        healServers();
         bob.setState(room, EventTypes.REDACTION, "", "{'redacts':'" + target + "'}");
-        heal();
+        healServers();
         client.catchUp();
 
         assertThat(client.getTexts()).containsExactly("kept");
@@ -78,11 +78,11 @@ class ModerationTest extends TwoServerRoom {
     void leavingAfterAnIgnoredDemotionDoesNotValidateRedactions() {
         EventId target = alice.sendText(room, "kept");
         creator.setLevel(room, bob, 50);
-        heal();
+        healServers();
         creator.setLevel(room, bob, 0);
-        bob.redact(room, target);
+        bob.redactEvent(room, target);
         bob.setMembership(room, bob, "leave");
-        heal();
+        healServers();
 
         assertThat(alice.readTexts(room)).containsExactly("kept");
     }
@@ -91,15 +91,15 @@ class ModerationTest extends TwoServerRoom {
     void redactionThatGainsEffectReachesClientsAsASyntheticOne() {
         EventId target = alice.sendText(room, "text");
         creator.setLevel(room, bob, 50);
-        heal();
+        healServers();
         SyncClient client = new SyncClient(alice, room);
         creator.setLevel(room, bob, 0);
-        bob.redact(room, target);
-        heal();
+        bob.redactEvent(room, target);
+        healServers();
         client.catchUp();
         assertThat(client.getTexts()).containsExactly("text");
 
-        west.restart(west.store);
+        west.restartServer(west.store);
         creator.setLevel(room, bob, 50);
         client.catchUp();
         assertThat(client.getTexts()).containsExactly("");
@@ -107,13 +107,13 @@ class ModerationTest extends TwoServerRoom {
 
     /** Bug table row 10: a message concurrent with a ban is visible on every server, with the same label. */
     @Test
-    void messageConcurrentWithABanIsShownAndLabelledEverywhere() {
+    void messageConcurrentWithABanIsShownAndLabeledEverywhere() {
         EventId before = bob.sendText(room, "before");
-        heal();
+        healServers();
         creator.setMembership(room, bob, "ban");
         EventId concurrent = bob.sendText(room, "concurrent");
         assertThat(carol.getEvent(room, concurrent).at(LABEL).isMissingNode()).isTrue();
-        heal();
+        healServers();
 
         assertThat(carol.getEvent(room, concurrent).at(LABEL).booleanValue()).isTrue();
         assertThat(carol.getEvent(room, before).at(LABEL).isMissingNode()).isTrue();
@@ -124,7 +124,7 @@ class ModerationTest extends TwoServerRoom {
     @Test
     void labelIsExactBeyondTheShortAncestrySearch() {
         EventId before = bob.sendText(room, "before");
-        heal();
+        healServers();
         EventId concurrent = bob.sendText(room, "concurrent");
         EventFactory factory = new EventFactory(room, 1);
         for (int index = 0; index < 9000; index++) {
@@ -143,17 +143,17 @@ class ModerationTest extends TwoServerRoom {
     @Test
     void sealVoidsLaterMessagesAndRedactionsUntilItIsLifted() {
         EventId before = bob.sendText(room, "before");
-        heal();
+        healServers();
         SyncClient client = new SyncClient(carol, room);
         creator.setSeal(room, "user:" + bob.id(), true);
         EventId delivered = bob.sendText(room, "delivered");
-        bob.redact(room, before);
+        bob.redactEvent(room, before);
         carol.sendText(room, "other");
         client.catchUp();
-        heal();
+        healServers();
         bob.sendText(room, "after");
         bob.setState(room, EventTypes.MEMBER, bob.id(), "{'membership':'join','displayname':'spam'}");
-        heal();
+        healServers();
         client.catchUp();
 
         assertThat(client.getTexts()).containsExactly("", "", "other");
@@ -170,7 +170,7 @@ class ModerationTest extends TwoServerRoom {
     @Test
     void serverSealRetractsAFloodOnceAcrossARestart() {
         SyncClient client = new SyncClient(alice, room);
-        TestServer moderators = west.fork();
+        TestServer moderators = west.forkServer();
         moderators.getUser("creator").setSeal(room, "server:east.test", true);
         bob.sendTexts(room, "bob", 1200);
         carol.sendTexts(room, "carol", 1200);
@@ -178,7 +178,7 @@ class ModerationTest extends TwoServerRoom {
         client.catchUp();
         west.pullFrom(moderators, room);
         client.syncOnce();
-        west.restart(west.store);
+        west.restartServer(west.store);
         client.catchUp();
 
         assertThat(client.getTexts()).hasSize(2400).containsOnly("");
@@ -190,15 +190,15 @@ class ModerationTest extends TwoServerRoom {
         EventId removed = alice.sendText(room, "removed");
         EventId kept = alice.sendText(room, "kept");
         creator.setLevel(room, bob, 50);
-        heal();
+        healServers();
         SyncClient client = new SyncClient(alice, room);
-        bob.redact(room, removed);
-        heal();
+        bob.redactEvent(room, removed);
+        healServers();
         removal.run();
         creator.setLevel(room, carol, 10);
-        bob.redact(room, kept);
+        bob.redactEvent(room, kept);
         assertThat(carol.readTexts(room)).containsExactly("", "");
-        heal();
+        healServers();
         client.catchUp();
 
         assertThat(client.getTexts()).containsExactly("", "kept");

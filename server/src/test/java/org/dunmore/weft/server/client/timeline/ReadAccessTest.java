@@ -28,10 +28,10 @@ class ReadAccessTest extends TwoServerRoom {
         alice.sendText(room, "before");
         creator.setMembership(room, dave, "invite");
         alice.sendText(room, "invited");
-        dave.join(room);
+        dave.joinRoom(room);
         alice.sendText(room, "joined");
         setVisibility("shared");
-        west.restart(west.store);
+        west.restartServer(west.store);
 
         assertThat(String.join(" ", dave.readTexts(room))).isEqualTo(expectedTexts);
         assertThat(String.join(" ", new SyncClient(dave, room).getTexts())).isEqualTo(expectedTexts);
@@ -60,11 +60,11 @@ class ReadAccessTest extends TwoServerRoom {
     @Test
     void formerMemberReadsOnlyThePastOfTheRemoval() {
         bob.sendText(room, "before");
-        heal();
+        healServers();
         creator.setMembership(room, carol, "ban");
         creator.setState(room, "m.room.topic", "", "{'topic':'later'}");
         EventId concurrent = bob.sendText(room, "concurrent");
-        heal();
+        healServers();
 
         assertThat(carol.readTexts(room)).containsExactly("before");
         carol.get(room, "/event/" + concurrent).assertError(404, "M_NOT_FOUND");
@@ -85,7 +85,7 @@ class ReadAccessTest extends TwoServerRoom {
     void invalidContentIsShownEmpty(String content) {
         SyncClient client = new SyncClient(alice, room);
         EventId eventId = bob.sendEvent(room, "a\"b\\\n\u00e9", null, TestServer.toJson(content));
-        heal();
+        healServers();
         client.catchUp();
 
         for (JsonNode event : List.of(alice.getEvent(room, eventId), client.timeline.getLast())) {
@@ -136,7 +136,7 @@ class ReadAccessTest extends TwoServerRoom {
         EventId profile =
                 alice.setState(room, EventTypes.MEMBER, alice.id(), "{'membership':'join','displayname':'Alice'}");
         creator.setMembership(room, bob, "ban");
-        IntStream.range(0, 400).forEach(index -> west.getUser("user" + index).join(room));
+        IntStream.range(0, 400).forEach(index -> west.getUser("user" + index).joinRoom(room));
 
         assertThat(alice.get(room, "/state/m.room.create/")
                         .assertOk()
@@ -160,7 +160,7 @@ class ReadAccessTest extends TwoServerRoom {
                         .stringValue())
                 .isEqualTo("join");
 
-        alice.redact(room, profile);
+        alice.redactEvent(room, profile);
         assertThat(alice.get(room, "/state/m.room.member/" + alice.id())
                         .assertOk()
                         .toString())

@@ -15,10 +15,10 @@ class RestoreTest extends TwoServerRoom {
         alice.sendText(room, "first");
         client.catchUp();
         alice.sendText(room, "second");
-        west.restart(west.store);
+        west.restartServer(west.store);
         alice.sendText(room, "third");
-        west.restart(west.store);
-        west.restart(west.store);
+        west.restartServer(west.store);
+        west.restartServer(west.store);
         client.catchUp();
 
         assertThat(client.getTexts()).containsExactly("first", "second", "third");
@@ -35,21 +35,21 @@ class RestoreTest extends TwoServerRoom {
     @Test
     void backupFromAnEarlierBootResynchronizes() {
         MemoryStore backup = west.copyStore();
-        west.restart(west.store);
+        west.restartServer(west.store);
         assertRestoreSkipsNothing(backup);
     }
 
     @Test
     void wipedDiskResynchronizesWhenTheRoomReappears() {
         alice.sendText(room, "old");
-        heal();
+        healServers();
         client.catchUp();
-        west.restart(new MemoryStore());
+        west.restartServer(new MemoryStore());
         client.catchUp();
         bob.sendTexts(room, "missed", 40);
-        west.restart(west.store);
+        west.restartServer(west.store);
         client.catchUp();
-        heal();
+        healServers();
         client.catchUp();
 
         assertClientHoldsHistory();
@@ -60,7 +60,7 @@ class RestoreTest extends TwoServerRoom {
         MemoryStore backup = west.copyStore();
         RoomId lostRoom = creator.createRoom(alice, bob);
         SyncClient lostRoomClient = new SyncClient(alice, lostRoom);
-        west.restart(backup);
+        west.restartServer(backup);
         creator.createRoom();
         lostRoomClient.catchUp();
         List<String> expected = bob.sendTexts(lostRoom, "missed", 40);
@@ -74,13 +74,13 @@ class RestoreTest extends TwoServerRoom {
     private void assertRestoreSkipsNothing(MemoryStore backup) {
         creator.setState(room, "m.room.topic", "", "{'topic':'lost'}");
         alice.sendTexts(room, "lost", 20);
-        heal();
+        healServers();
         client.catchUp();
-        west.restart(backup);
+        west.restartServer(backup);
         creator.sendTexts(room, "isolated", 40);
-        west.restart(west.store);
+        west.restartServer(west.store);
         client.catchUp();
-        heal();
+        healServers();
         client.catchUp();
         assertClientHoldsHistory();
     }

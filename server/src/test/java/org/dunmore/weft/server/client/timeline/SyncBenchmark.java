@@ -53,7 +53,7 @@ public final class SyncBenchmark {
         this.bench = bench;
         address = bench.callOnLoop(
                         () -> new HttpServer(bench.eventLoop, bench.committer, bench.server.router, HttpLimits.DEFAULT))
-                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                .bindListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .join();
     }
 
@@ -92,7 +92,7 @@ public final class SyncBenchmark {
                 .mapToObj(index -> bench.server.getUser("user" + index))
                 .toList();
         IntStream.range(0, clientCount)
-                .forEach(index -> bench.callOnLoop(() -> users.get(index).join(roomSelector.apply(index))));
+                .forEach(index -> bench.callOnLoop(() -> users.get(index).joinRoom(roomSelector.apply(index))));
         return users.stream().map(user -> new Client(user.id(), encoding)).toList();
     }
 

@@ -33,7 +33,7 @@ class SyncTest extends TwoServerRoom {
         List<String> expected = new ArrayList<>(alice.sendTexts(room, "west", 5));
         expected.addAll(bob.sendTexts(room, "x".repeat(300), 6000));
         client.catchUp();
-        heal();
+        healServers();
         west.userData.transactionIdsByPosition.put(
                 west.getRoom(room).findPosition(alice.sendText(room, "own")), "t\"1");
         expected.add("own");
@@ -57,7 +57,7 @@ class SyncTest extends TwoServerRoom {
     void messageThatOvertakesTheJoinIsShownAfterIt() {
         SyncClient client = new SyncClient(alice, room);
         TestUser dave = east.getUser("dave");
-        EventId join = dave.join(room);
+        EventId join = dave.joinRoom(room);
         EventId message = dave.sendText(room, "hello");
         int length = east.getRoom(room).getLength();
         Pack overtaking = PackBuilder.buildPack(east.getRoom(room), length - 1, length, 1, _ -> false)
@@ -79,14 +79,14 @@ class SyncTest extends TwoServerRoom {
     void reportsStateThatAMergeReverted(String query) {
         creator.setLevel(room, bob, 50);
         creator.setState(room, "m.room.topic", "", "{'topic':'original'}");
-        heal();
+        healServers();
         List<SyncClient> clients =
                 new ArrayList<>(List.of(new SyncClient(alice, room, query), new SyncClient(carol, room, query)));
         creator.setLevel(room, bob, 0);
         bob.setState(room, "m.room.topic", "", "{'topic':'reverted'}");
         bob.setState(room, "m.room.name", "", "{'name':'removed'}");
         clients.forEach(SyncClient::catchUp);
-        heal();
+        healServers();
         clients.add(new SyncClient(creator, room, query));
 
         for (SyncClient client : clients) {
@@ -192,10 +192,10 @@ class SyncTest extends TwoServerRoom {
         assertThat(poll.getNow(null).assertOk().at("/rooms/join")).isEmpty();
 
         poll = alice.startRequest(path);
-        creator.sendText(room, "news");
+        creator.sendText(room, "update");
         west.runTasks();
         assertThat(TestUser.listTexts(poll.getNow(null).assertOk().at("/rooms/join/" + room + "/timeline/events")))
-                .containsExactly("news");
+                .containsExactly("update");
     }
 
     @Test
@@ -260,7 +260,7 @@ class SyncTest extends TwoServerRoom {
     void deliversEverythingBetweenAJoinAndABanThatHappenedBetweenTwoSyncs() {
         TestUser dave = west.getUser("dave");
         SyncClient client = new SyncClient(dave, room);
-        dave.join(room);
+        dave.joinRoom(room);
         List<String> expected = alice.sendTexts(room, "text", 50);
         EventId ban = creator.setMembership(room, dave, "ban");
         alice.sendText(room, "secret");
@@ -282,10 +282,10 @@ class SyncTest extends TwoServerRoom {
         List<String> expected = new ArrayList<>(bob.sendTexts(room, "concurrent", 5));
         expected.addAll(alice.sendTexts(room, "x".repeat(60_000), 40));
         creator.setMembership(room, carol, "leave");
-        heal();
+        healServers();
         client.syncOnce();
         assertThat(client.section).isEqualTo("join");
-        carol.join(room);
+        carol.joinRoom(room);
         client.catchUp();
 
         assertThat(client.getTexts().equals(expected)).isTrue();
@@ -309,7 +309,7 @@ class SyncTest extends TwoServerRoom {
     @Test
     void appliesFiltersAndLoadsMembersLazily() {
         bob.sendText(room, "first");
-        heal();
+        healServers();
         SyncClient client = new SyncClient(
                 alice,
                 room,
@@ -321,8 +321,8 @@ class SyncTest extends TwoServerRoom {
                 .isEqualTo(4);
 
         TestUser dave = west.getUser("dave");
-        IntStream.range(0, 8).forEach(index -> west.getUser("user" + index).join(room));
-        dave.join(room);
+        IntStream.range(0, 8).forEach(index -> west.getUser("user" + index).joinRoom(room));
+        dave.joinRoom(room);
         creator.sendText(room, "filtered");
         creator.setState(room, "m.room.topic", "", "{'topic':'new'}");
         client.catchUp();
@@ -343,7 +343,7 @@ class SyncTest extends TwoServerRoom {
 
     @Test
     void lazyClientGetsEveryMemberOnceInALongBacklog() {
-        IntStream.range(0, 20).forEach(index -> west.getUser("user" + index).join(room));
+        IntStream.range(0, 20).forEach(index -> west.getUser("user" + index).joinRoom(room));
         creator.sendTexts(room, "text", 10);
         SyncClient client =
                 new SyncClient(alice, room, TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}"));
@@ -364,13 +364,13 @@ class SyncTest extends TwoServerRoom {
                 new SyncClient(alice, room));
         bob.sendTexts(room, "bob", 300);
         EventId target = carol.sendText(room, "carol");
-        east.getUser("dave").join(room);
+        east.getUser("dave").joinRoom(room);
         bob.sendTexts(room, "bob", 600);
-        heal();
+        healServers();
         clients.get(0).catchUp();
         clients.get(1).catchUp();
         filteringClient.catchUp();
-        creator.redact(room, target);
+        creator.redactEvent(room, target);
         clients.get(2).catchUp();
 
         assertThat(clients.get(1).getTexts()).hasSize(901).contains("carol");

@@ -55,12 +55,12 @@ final class TestServer implements TimeSource, CommitGate {
     TestServer(String name) {
         this.name = name;
         identity = createIdentity(name);
-        restart(new MemoryStore());
+        restartServer(new MemoryStore());
     }
 
     static ServerIdentity createIdentity(String name) {
         SigningKey key = createKey(name);
-        return new ServerIdentity(AUTHORITY.issue(name, key.getPublicKey(), 1), key);
+        return new ServerIdentity(AUTHORITY.issueCertificate(name, key.getPublicKey(), 1), key);
     }
 
     static byte[] toJson(String singleQuoted) {
@@ -68,7 +68,7 @@ final class TestServer implements TimeSource, CommitGate {
     }
 
     /** Discards everything in memory and starts on {@code newStore}. */
-    void restart(KeyValueStore newStore) {
+    void restartServer(KeyValueStore newStore) {
         channel = new EmbeddedChannel();
         channel.freezeTime();
         start(newStore, channel.eventLoop());
@@ -88,10 +88,10 @@ final class TestServer implements TimeSource, CommitGate {
     }
 
     /** Returns a second instance with the same key and events, which stands for a server that ignores later events. */
-    TestServer fork() {
+    TestServer forkServer() {
         TestServer fork = new TestServer(name);
         fork.wallMillis = wallMillis;
-        fork.restart(copyStore());
+        fork.restartServer(copyStore());
         return fork;
     }
 
@@ -128,12 +128,12 @@ final class TestServer implements TimeSource, CommitGate {
             resolution = packImport.resolveReferences();
         } while (resolution == PackImport.Resolution.INCOMPLETE);
         assertThat(resolution).isEqualTo(PackImport.Resolution.COMPLETE);
-        packImport.verify();
-        packImport.commit();
+        packImport.verifyEvents();
+        packImport.commitEvents();
     }
 
     /** Gives every server the events of all. */
-    static void heal(RoomId roomId, TestServer... servers) {
+    static void healServers(RoomId roomId, TestServer... servers) {
         for (TestServer source : servers) {
             for (TestServer target : servers) {
                 if (source.getRoom(roomId) != null) {

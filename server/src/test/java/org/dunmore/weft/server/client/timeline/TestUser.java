@@ -87,12 +87,12 @@ record TestUser(TestServer server, String id) {
         RoomId roomId = server.rooms
                 .createRoom(id, TestServer.toJson("{'room_version':'12'}"))
                 .getId();
-        join(roomId);
+        joinRoom(roomId);
         setState(roomId, EventTypes.POWER_LEVELS, "", "{}");
         setState(roomId, EventTypes.JOIN_RULES, "", "{'join_rule':'public'}");
         for (TestUser member : members) {
             member.server.pullFrom(server, roomId);
-            member.join(roomId);
+            member.joinRoom(roomId);
             server.pullFrom(member.server, roomId);
         }
         for (TestUser member : members) {
@@ -126,7 +126,7 @@ record TestUser(TestServer server, String id) {
         return setState(roomId, EventTypes.MEMBER, target.id, "{'membership':'" + membership + "'}");
     }
 
-    EventId join(RoomId roomId) {
+    EventId joinRoom(RoomId roomId) {
         return setMembership(roomId, this, "join");
     }
 
@@ -138,7 +138,7 @@ record TestUser(TestServer server, String id) {
         setState(roomId, EventTypes.SEAL, stateKey, "{'sealed':" + sealed + "}");
     }
 
-    EventId redact(RoomId roomId, EventId targetId) {
+    EventId redactEvent(RoomId roomId, EventId targetId) {
         return sendEvent(roomId, EventTypes.REDACTION, null, TestServer.toJson("{'redacts':'" + targetId + "'}"));
     }
 
@@ -146,7 +146,8 @@ record TestUser(TestServer server, String id) {
         HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/_matrix/client/v3" + path);
         head.headers().add("authorization", "Bearer " + id).add("accept-encoding", server.acceptEncoding);
         CompletableFuture<Response> response = new CompletableFuture<>();
-        server.router.route(new Request(head, new byte[0], InetAddress.getLoopbackAddress()), response::complete);
+        server.router.routeRequest(
+                new Request(head, new byte[0], InetAddress.getLoopbackAddress()), response::complete);
         CompletableFuture<Reply> reply = response.thenApply(Reply::fromResponse);
         server.runTasks();
         return reply;

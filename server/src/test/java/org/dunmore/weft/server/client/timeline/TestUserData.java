@@ -28,7 +28,7 @@ final class TestUserData implements UserDataSource {
     }
 
     @Override
-    public Viewer authenticate(Request request) {
+    public Viewer authenticateRequest(Request request) {
         Viewer viewer = new Viewer(request.getAccessToken(), "DEVICE", request.getAccessToken());
         requireValidToken(viewer);
         return viewer;

@@ -15,8 +15,8 @@ abstract class TwoServerRoom {
     final RoomId room = creator.createRoom(alice, bob, carol);
 
     /** Exchanges all events, and sets both clocks to the later one. */
-    void heal() {
-        TestServer.heal(room, west, east);
+    void healServers() {
+        TestServer.healServers(room, west, east);
         west.wallMillis = Math.max(west.wallMillis, east.wallMillis);
         east.wallMillis = west.wallMillis;
     }
