@@ -41,6 +41,7 @@ public final class PeerManager {
     private static final long HEARTBEAT_INTERVAL_MILLIS = 2000;
     private static final long METERED_HEARTBEAT_INTERVAL_MILLIS = 30_000;
     private static final long METERED_SILENCE_MILLIS = 300_000;
+    private static final long MAX_SILENCE_BEHIND_NAT_MILLIS = 45_000;
 
     private static final long IDLE_TIMEOUT_MILLIS = 120_000;
     private static final double LINK_SHARE_SERVER_COUNT = 32;
@@ -401,10 +402,10 @@ public final class PeerManager {
     }
 
     private double getPermittedSilence(Peer peer) {
-        if (peer.isMetered()) {
-            return METERED_SILENCE_MILLIS;
-        }
-        return peer.hasShortRoundTrip() ? 0 : FAR_SILENCE_MILLIS * getLinkShareFactor();
+        double distantSilence = peer.hasShortRoundTrip() ? 0 : FAR_SILENCE_MILLIS * getLinkShareFactor();
+        double silence = peer.isMetered() ? METERED_SILENCE_MILLIS : distantSilence;
+        // A peer that has lost the connection cannot dial a server behind NAT, which must notice that itself.
+        return context.settings().addresses().isEmpty() ? Math.min(silence, MAX_SILENCE_BEHIND_NAT_MILLIS) : silence;
     }
 
     private void sendDirectoryDigest(Connection connection) {

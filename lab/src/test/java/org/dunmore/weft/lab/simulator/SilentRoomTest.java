@@ -93,6 +93,22 @@ class SilentRoomTest {
         assertThat(fixture.awaitEvent(1, eventId)).isLessThan(10_000);
     }
 
+    /** The metered server closes the connection during the cut, and cannot open another. */
+    @Test
+    void serverBehindNatNoticesThatItsMeteredParentLostTheConnection() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getServer(0).setMetered(true);
+        simulation.getServer(1).setBehindNat(true);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        simulation.runFor(120_000);
+        fixture.splitNetwork(0);
+        EventId eventId = fixture.sendMessage(0);
+        simulation.runFor(8000);
+        fixture.getNetwork().healNetwork();
+
+        fixture.awaitEvent(1, eventId);
+    }
+
     @Test
     void convergesAlongChainOfMembers() {
         Fixture fixture = Fixture.createFixture(5);
