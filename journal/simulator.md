@@ -140,3 +140,6 @@ Each scripted regression test in `RemovalTest`, `WithheldLeaveTest` and `Hostile
 | 20,001 to 60,000 | 5 | That estimate (1 traced, and 3 that passed after its fix); the rights check above |
 | 60,001 to 90,000 | 1 | **A leak**, which the old rights check would have missed: a ban did not make streams re-read their rights, so a user banned during a join's fetch got later events |
 | 100,001 to 122,000 | 3 | A server behind NAT pinged a metered parent only after 300 s; a wiped metered server with one, hostile, connection; a join that cited 64 of more tips, which the protocol requires |
+| 130,001 to 146,000 | 3 | The metered parent again; a rejoin that only a withholding member confirmed; `false_summary` on 256 kbit/s |
+
+The ping is fixed. The other three kinds are open: 3 in the last 68,000 seeds. Three receipts for a join, as for a leave, might fix the second, but triple the offers of every set-up; I did not try it.
