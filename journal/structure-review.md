@@ -4,7 +4,7 @@
 from a client to a remote client, and looked for repeated logic, dead code, files with several jobs, vague names and stale
 documents. It changed no behavior, with one exception below.
 
-**Method.** All product code at aa3e0a4 was read, and then the product's changes after it. The checker, the scripts, the documents and
+**Method.** Nearly all product code at aa3e0a4 was read, and then the lines added to it until e86720f. The checker, the scripts, the documents and
 most of the lab were read too. The Java tests and the web client were only searched. Three mechanical checks supported that:
 
 | Check | Result |
