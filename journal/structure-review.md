@@ -48,7 +48,7 @@ still apply. Earlier entries of this journal use the former names, such as `Room
 
 | Item | Why |
 |---|---|
-| `RoomLink` and `RoomReplica` have more than one job each, in just under 500 lines | Their timing was being tuned during the review, and a split would not have been tested as widely |
+| `RoomReplica` both imports packs and schedules its links, in just under 500 lines | The two share the state of the pack in progress. `RoomLink` was split later, into itself and `Subscription`, with the same steps in 601 simulator seeds |
 | `SyncUser`, `SyncRoom` and `StreamTable` have fields that other classes of their package write | Accessors would add lines and hide nothing |
 | `ResponseEncoder` writes HTTP heads, `ZstdWriter` and `GzipWriter` join compressed parts, and `ManifestCheck` reads RocksDB's log format, all by hand | The first is for speed; the libraries have no call for the others. Each has tests |
 | `Sha256` calls a private method of its provider | For speed. A provider without it fails at the first hash, so in every test |

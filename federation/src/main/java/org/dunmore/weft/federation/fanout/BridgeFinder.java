@@ -62,7 +62,8 @@ final class BridgeFinder {
         });
         if (bridge == null
                 || !reachable.contains(bridge)
-                || (now >= bridgeEndMillis && !replica.getLink(bridge).isGrafted())) {
+                || (now >= bridgeEndMillis
+                        && !replica.getLink(bridge).getSubscription().isGrafted())) {
             bridge = reachable.isEmpty() ? null : reachable.get(scheduler.drawRandom(reachable.size()));
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isFar() ? 4 : 1);
         }

@@ -246,7 +246,7 @@ public final class JoinFetcher {
             if (peer.isConnected() && !replicator.openReplica(roomId).isSuspended(peer)) {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 Connection connection = requireNonNull(peer.getConnection());
-                link.fetchForJoin(userId, status -> {
+                link.getSubscription().fetchForJoin(userId, status -> {
                     boolean transferBroke = status == null && getRoomLength() > progressLength;
                     anyTransferBroke |= transferBroke;
                     if (transferBroke || !connection.isOpen()) {
@@ -276,10 +276,10 @@ public final class JoinFetcher {
             if (attemptNumber != watchedAttempt) {
                 return;
             }
-            long deadline = Math.max(startMillis, link.getIdleSinceMillis()) + STALL_TIMEOUT_MILLIS;
+            long deadline = Math.max(startMillis, link.getSubscription().getIdleSinceMillis()) + STALL_TIMEOUT_MILLIS;
             long now = context.scheduler().getNow();
             if (now >= deadline || getRoomLength() > maxEventCount) {
-                link.endJoinFetch(null);
+                link.getSubscription().endJoinFetch(null);
             } else {
                 replicator.openReplica(roomId);
                 long checkMillis = maxEventCount == Integer.MAX_VALUE ? deadline : now + POLL_MILLIS;
@@ -312,7 +312,7 @@ public final class JoinFetcher {
                             .forEach(candidates::add);
                     candidates.add(link.getPeer());
                 }
-                link.endJoinFetch(null);
+                link.getSubscription().endJoinFetch(null);
             });
         }
 

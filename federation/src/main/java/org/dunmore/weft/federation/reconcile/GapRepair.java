@@ -85,9 +85,9 @@ final class GapRepair {
             if (now < dueMillis) {
                 continue;
             }
-            if (link.getInbound() != null) {
+            if (link.getSubscription().getInbound() != null) {
                 checkOwnStream(link, missingSince, now);
-            } else if (!link.isGrafted()
+            } else if (!link.getSubscription().isGrafted()
                     && !link.isEager()
                     && now - dueMillis >= getBacklogWaitMillis(link, now)
                     && !isDeferred(link, now - getDeferralStartMillis(link, connection, missingSince), now)
@@ -122,27 +122,28 @@ final class GapRepair {
             trialLink = link.getPeer().hasShortRoundTrip() && !fastBeforeTrial ? null : link;
             rateBeforeTrial = Math.max(rate, transfer.getMeanRate());
         }
-        link.startGraft(now);
+        link.getSubscription().startGraft(now);
     }
 
     /** If a second source is not faster than the first was alone, the two only share the link. Beside a fast source, a trial only fetches what that one may be withholding. */
     private void endUselessTrial(long now) {
         RoomLink link = trialLink;
-        if (link != null && now - link.lastGraftMillis >= getStallMillis(link)) {
+        if (link != null && now - link.getSubscription().lastGraftMillis >= getStallMillis(link)) {
             trialLink = null;
-            InboundStream stream = link.getInbound();
+            InboundStream stream = link.getSubscription().getInbound();
             long rate = stream == null ? 0 : stream.getReceivedBytes() * 1000 / getStallMillis(link);
-            if (link.isGrafted() && (fastBeforeTrial || rate <= rateBeforeTrial)) {
+            if (link.getSubscription().isGrafted() && (fastBeforeTrial || rate <= rateBeforeTrial)) {
                 lastUselessTrialMillis = now;
-                link.restartStream();
+                link.getSubscription().restartStream();
             }
         }
     }
 
     private void checkOwnStream(RoomLink link, long missingSince, long now) {
-        link.extendGraft(now);
-        if (now - Math.max(missingSince, link.getIdleSinceMillis()) > 2 * getCongestedStallMillis(link)) {
-            link.resynchronizeStream("announced events that it did not deliver");
+        link.getSubscription().extendGraft(now);
+        if (now - Math.max(missingSince, link.getSubscription().getIdleSinceMillis())
+                > 2 * getCongestedStallMillis(link)) {
+            link.getSubscription().resynchronizeStream("announced events that it did not deliver");
             if (link.isSuspended()) {
                 link.announcedTips.clear();
             }
@@ -179,7 +180,7 @@ final class GapRepair {
         int lazyFactor = transfer.getTransferBytes() > RoomBudget.PROGRESS_CREDIT_BYTES ? LAZY_SPREAD_FACTOR : 0;
         long spreadMillis = MAX_DEFERRAL_MILLIS
                 * (link.getMode() == LinkMode.NONE ? replica.getMembers().size() : lazyFactor);
-        return Math.max(Math.max(missingSince, link.lastGraftMillis), lastUselessTrialMillis)
+        return Math.max(Math.max(missingSince, link.getSubscription().lastGraftMillis), lastUselessTrialMillis)
                 + (long) (spreadMillis * link.getJitter())
                 + CONGESTED_TRIAL_FACTOR * connection.getCongestionMillis();
     }
@@ -217,14 +218,15 @@ final class GapRepair {
             if (connection != null && link.isEager()) {
                 connection.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
             }
-            InboundStream stream = link.getInbound();
-            if (link.isGrafted() && (stream == null || !stream.isCaughtUp())) {
-                if (now - link.lastGraftMillis < getStallMillis(link)
-                        || isDeferred(link, now - link.lastGraftMillis, now)
-                        || (now - link.lastGraftMillis < TRIAL_INTERVAL_MILLIS && isProgressing(link, now))) {
+            InboundStream stream = link.getSubscription().getInbound();
+            if (link.getSubscription().isGrafted() && (stream == null || !stream.isCaughtUp())) {
+                if (now - link.getSubscription().lastGraftMillis < getStallMillis(link)
+                        || isDeferred(link, now - link.getSubscription().lastGraftMillis, now)
+                        || (now - link.getSubscription().lastGraftMillis < TRIAL_INTERVAL_MILLIS
+                                && isProgressing(link, now))) {
                     return false;
                 }
-                link.restartStream();
+                link.getSubscription().restartStream();
             }
         }
         return true;
@@ -232,8 +234,8 @@ final class GapRepair {
 
     /** Prefers the link that has waited longest for a turn, so that a false claim delays the others only once. */
     private static boolean isPreferred(RoomLink link, RoomLink other) {
-        return link.lastGraftMillis != other.lastGraftMillis
-                ? link.lastGraftMillis < other.lastGraftMillis
+        return link.getSubscription().lastGraftMillis != other.getSubscription().lastGraftMillis
+                ? link.getSubscription().lastGraftMillis < other.getSubscription().lastGraftMillis
                 : link.getPeer().getDistanceClass() < other.getPeer().getDistanceClass();
     }
 

@@ -191,7 +191,7 @@ final class InboundStream implements Connection.StreamWorker {
             backlogCount = 0;
             largeGap = false;
             caughtUpMillis = replica.getNow();
-            link.handleStreamStatus(item.status);
+            link.getSubscription().handleStreamStatus(item.status);
             return 1;
         }
         PackImport packImport = currentImport;
@@ -218,9 +218,9 @@ final class InboundStream implements Connection.StreamWorker {
             if (resolution == PackImport.Resolution.COMPLETE) {
                 return cost + replica.finishImport(this, packImport, item.bytes);
             }
-            link.resynchronizeStream("sent events with unknown parents");
+            link.getSubscription().resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
-            link.recordFault("sent an invalid pack: " + e.getMessage());
+            link.getSubscription().recordFault("sent an invalid pack: " + e.getMessage());
         }
         cost += packImport == null ? PackCodec.MAX_BYTES / 1000 : packImport.takeCost();
         connection.chargeOverhead(cost, "unusable packs");

@@ -398,7 +398,7 @@ public final class RoomReplica {
             link.getBudget().recordForkTips(getNow(), forkTipCount);
         }
         if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
-            link.suspendPeer();
+            link.getSubscription().suspendPeer();
         }
     }
 

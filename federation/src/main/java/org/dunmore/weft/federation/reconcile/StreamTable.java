@@ -73,6 +73,7 @@ final class StreamTable {
         if (bufferedBytes > MAX_BUFFERED_BYTES) {
             Collections.max(streams.values(), Comparator.comparingInt(InboundStream::getBufferedBytes))
                     .link
+                    .getSubscription()
                     .restartStream();
         }
         return true;
