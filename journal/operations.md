@@ -29,8 +29,9 @@ Debian 12 has only Java 17, so the runtime is Debian 13's. The emulated machine 
 | Run 2, with errors shown | Everything passes, HTTPS with RSA and ECDSA included, up to the demo, for which my root file system lacked `setsid` |
 | Run 3, with 8 virtual cores on a loaded host | The servers federate, but one handshake is abandoned and repeated, and the script fails on that warning |
 | The demo alone, on the same | Its six servers do not start within the launcher's 120 s |
+| Run 4, at 84a018f with 4 virtual cores | Everything passes up to the demo, whose six servers again do not start within 120 s |
 
-Nothing was measured on ARM64 hardware.
+One server alone took 30 to 50 s to start there. So the demo has not run on ARM64, and nothing ran on ARM64 hardware.
 
 ## Files as people save them
 
@@ -59,3 +60,6 @@ A minimal Debian 12 with a JDK and Maven. The demo ran as the README says. Then 
 | A missing configuration or certificate gave only "no such file" | The error names the command that creates it |
 | The web client could not change a generated password | It can |
 | On a phone, the event graph showed its oldest events, and returned to them at each reload | It starts at the newest |
+
+Repeated in a new clone of 84a018f, the demo, the page's three servers and the same mistakes gave no new finding, and the systemd
+test passed. `web/test/demo.test.js` now follows the README's steps in a browser.

@@ -57,6 +57,19 @@ In a profile of the lab's tests, the compilers took 36%, signatures 11% and zstd
 the JVM's options, and no test was shortened. C1 is also what a server runs with. A `cluster` command takes about 1.4 CPU-seconds,
 and `-XX:-AOTReplayTraining` saves a sixth of that (1.29–1.45 against 0.99–1.45 s in three runs).
 
+Whole runs in a new clone on two cores, with the host's other cores busy. Tests were added between them.
+
+| Commit | Tests | Time |
+|---|---|---|
+| a8b9b00 | 999 | 12:11 |
+| 7b78626 | 1,084 | 11:05 |
+| 73926fc | 1,105 | 13:49 |
+| 84a018f | 1,110 | 14:27 |
+
+In such a run the cores are idle for under a minute. About 27% of the samples of running threads were C1 compilers, probably because
+most of the JVMs are short-lived. `interop` takes 269 CPU-seconds, with 76 `cluster` commands. A larger heap for Maven changed
+nothing (93 against 95 CPU-seconds for compilation and lint).
+
 ## A new machine
 
 `.ci/run` in a minimal Debian 13 root with only a JDK installed its 13 packages and downloaded everything else. It found:
@@ -70,3 +83,4 @@ and `-XX:-AOTReplayTraining` saves a sixth of that (1.29–1.45 against 0.99–1
 | No `mkfs.ext4` | It was missing from the list of packages |
 
 Debian 12 packages Node.js 18, which is too old, so the script now says that before it builds.
+At e86720f, 13 of the 14 stages pass there. `scenario-power-loss` cannot mount its images, because the container has no loop device.
