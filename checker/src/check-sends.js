@@ -167,6 +167,8 @@ class SendChecker {
     for (const event of room.events) {
       if (matched[event.index] === 1) continue;
       if (event.sender === "" || !judgedOrigins.has(event.origin.name)) continue;
+      // A join of set-up must not use up the unconfirmed send of a later, equal join.
+      if (event.stateKey !== null && setup?.[event.index] === 1) continue;
       const candidates = this.#unconfirmedSends.get(`${room.index} ${event.sender}`) ?? [];
       const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
       if (matchIndex >= 0) {

@@ -248,6 +248,18 @@ testRecord("/messages is in arrival order", ["history_order"], ({ record, delive
 });
 testRecord("/messages lacks its first page", ["history_order"], ({ record }) => record.histories[0].events.shift());
 
+test("unsent_event: an unconfirmed join explains one later join, although it equals the join of set-up", async () => {
+  const { record, builder } = createSplitRecord();
+  record.run.converged = false;
+  record.sends.push(createSend(builder.addMember(MEMBER, MEMBER, "join"), 9500, { outcome: "unconfirmed" }));
+  addSteps(record, 1, 9502, ["kill", "start"]);
+  record.exports["0-1"] = builder.createExport();
+  await assertFailedChecks(record, []);
+  builder.addMember(MEMBER, MEMBER, "join");
+  record.exports["0-1"] = builder.createExport();
+  await assertFailedChecks(record, ["unsent_event"]);
+});
+
 test("honest_fork: a server forks only after a disk loss", async () => {
   const { record, builder, setup } = createSplitRecord();
   builder.addMerge(1, [], { previous: setup.at(-2) });
