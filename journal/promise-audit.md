@@ -63,3 +63,73 @@ events. Honest slow links are the common case, and before this they did not heal
 At 9991982, once each, with no violation. Seconds of the slowest await: `faults` 16.6, `hostile` 5.8, `crash-in-heal` 5.6,
 `asymmetric-cuts` 6.2, `disks-under-load` 3.4, `slow-link` 7.6, `hostile-crashes` 13.6, `hostile-slow-link` 13.6, `metered-camps` 10.8
 and `long-transfer` 130.5. The highest resident memory was 236 MiB.
+
+# The second audit
+
+The auditor again wrote none of the server, and read its code only to locate a fault after a run had shown it. The machine was the same,
+at a load average of 20 to 100, so times are single runs and rough.
+
+## Method
+
+The first audit's scenarios all had a few rooms, short faults, and an observer on every server. The new ones aim at the documented limits
+and at what the runner cannot do: 16 scenario files, `interop/generate_scenario.py` for random faults, and client tests in which servers enter
+and leave rooms. The runner's slow-link bound is now for each direction.
+
+## Findings in the product
+
+| | Promise | Found by | Fault | State |
+|---|---|---|---|---|
+| 1 | P4 | `many-rooms` | A wiped server got 1,017 of 1,153 rooms back. Proofs beyond a limit of 1,024 were not repeated | Fixed: 20 to 34 s |
+| 2 | P3 | 1,100 invites from one server | Accepted invites stayed in the inbox, so after 1 MiB none arrived again: 280 of 1,100 | Fixed: all in 17 s |
+| 3 | Invites | Withdrawal by a third server | The invitee kept a withdrawn invite | Fixed after a second invite; stands if the inviting server has left |
+| 4 | P1 | One flipped bit in `MANIFEST` | The server started without its accounts, and without a warning | Fixed: it refuses to start |
+| 5 | P4 | Random seed 9021 (49 s with 4 servers), then `pause-then-relay` | A pause was taken for congestion, which cost about 25 s a hop: 49.6, 49.7, 71.9 and 60.1 s | Fixed: 3.9 to 4.5 s |
+| 6 | P4, margin | `hostile-slow-link` | 11.5 to 51.9 s over four seeds, against 13.6 s in the first audit | Reduced: 2.9 to 41.6 s over three |
+| 7 | Memory | `many-rooms` | 268 and 274 MiB with 65,000 events | Fixed: 239 to 250 MiB |
+
+Three of these came from going just past a limit in `docs/limits.md`. Finding 5 came from reading the times of runs that passed. My first
+scenario for it paused only the peers of a restarted server, and converged in 2.2 s: the fault needs connections that survive the pause.
+
+Nothing was found by: shared `/sync` chunks read by four users with different rights, filters and codings, before and after redactions and a
+lifted seal; a seal that voids 9,000 messages; 4 MB of state across a restart; a relay with a full disk; unusual contents in packs; 12 seeds
+of servers that enter and leave.
+
+## Faults of the audit's own tools
+
+| False alarm | Cause | Change |
+|---|---|---|
+| `send_refused`, `sync_gap`, `redaction` | A kick, a seal or a redaction had acted, and was then lost with every disk that held it | Excused only if the cause is in no export |
+| `unknown_event` | Only a wiped server had received a hostile server's event | Excused, and now only before the disk loss |
+| Timeout of an await | The runner waited for `/sync` to deliver an event of set-up | It does not wait for such state events |
+| `unsent_event` (seed 30002) | A join of set-up used up the unconfirmed send of an equal, later join | Set-up is skipped first |
+| The run ended | The runner recreated an account that a restore had brought back; the lab did not sync a restored disk | Both fixed |
+
+The simulator's owner reviewed the first three changes. The fourth has a test that it still reports a second join, but no review.
+
+## The last runs
+
+Each pass used seeds that no earlier run had. `interop/` passed at both commits, with the seeds 5001 and 7001.
+
+| Commit | Runs | Confirmed sends | Deliveries | Highest memory | Violations |
+|---|---|---|---|---|---|
+| 84a018f | All 24 audit scenarios, `hostile`, `faults`, 12 random | 483,476 | 8,074,701 | 239 MiB | None |
+| 9409d11 | The same, with 10 random | 488,735 | 8,262,486 | 241 MiB | The false alarm of seed 30002. Its record passes the corrected checker |
+
+| Slowest await, s | 84a018f | 9409d11 | Bound |
+|---|---|---|---|
+| `hostile` | 5.3 | 13.5 | 60 |
+| `faults` | 16.7 | 16.8 | 60 |
+| `hostile-slow-link` | 41.6 | 13.6 | 60 |
+| `long-transfer` | 98.6 | 94.8 | About 126 |
+| `radio-24k` | 86.8 | 80.2 | About 89 |
+
+On five separate machines at 84a018f, `interop/durability.py` saw 18 power losses, five of them at once in a partition. Of 136,692 messages
+none was missing or repeated, in `/messages` or `/sync`.
+
+## Not shown by this audit
+
+- P3's "normal speed" and P7 are measured, not judged. In `hostile` at 84a018f, delivery p99 was 2.5 s before the split and 1.6 s in it,
+  on a busy machine. In `faults` it was 179 and 36 ms.
+- No run had more than 40 servers. At 1,000, `headroom` did not heal (journal/scale.md).
+- No real server was behind NAT. Of the simulator's seeds 1 to 100,000 at e86720f, three failed: 3540 (an event sent to a server that may
+  not read it), 92832 (P4) and 99948 (a join without an answer).
