@@ -18,10 +18,15 @@ between two of them, so a difference is not the gain of one change. [performance
 | 400 servers, latency | A full collection of 155 ms once a minute, and 2.4 in the first 10 s of a heal. Heaps grew to 163 MB | Smaller caches: heaps up to 137 MB. **Open**: the collections remain |
 | 400 servers, heal | 19.2 s in one run: on one side, 15% of the CPU looked parents' IDs up in RocksDB, and imports fell to 7,000 events a second. Pairs had not shown it | The ID tables of the last 390,000 events stay in the heap |
 | 400 servers, bytes | The large room crossed once, 10 MB each way, but 5,600 connections opened across the cut: 1.7 times the permitted bytes | Working lazy links stay after a heal. 1.3 times with a shorter split. **Open** |
-| 400 servers, the hour's backlog | The median server took 27 s and two took 72 and 77 s, a P4 violation. They held several sources for each room and received twice the bytes | An overtaken stream stays closed ([congestion.md](congestion.md)). BACKLOGJOURNAL |
+| 400 servers, the hour's backlog | The median server took 27 s and two took 72 and 77 s, a P4 violation. They held several sources for each room and received twice the bytes | An overtaken stream stays closed ([congestion.md](congestion.md)). One more run: median 24.6 s, slowest 55.6 s. The target of 30 s is **open** |
+| 150 servers, satellite, no site labels | About two copies crossed the link in all three runs, 1.7 times the permitted bytes, and delivery within a side had a p99 of 13 s. An earlier commit healed in 18.6 s; not diagnosed | **Open** |
+| 150 servers, satellite | 20.2 to 22.7 s with 12 servers on 8 cores, against 18.3 s earlier with a core each. In a rehearsal only 1.4 MB arrived from 7 to 11 s, right after slow start | **Open**: the layout and the commit both changed |
 | 1,000 servers, two a core | **No heal.** See below | **Open** |
 
-## Live traffic costs 40 times a gap's event
+Runs during the work, not listed above: `heal-150` 7.3 and 7.7 s (the first with a profiler), `heal-radio` 55.8 s, `eight-sites` with 112 servers
+10.6, 17.7 and 17.9 s, and `power-loss` with 49 servers 8.0 s. A first `headroom` rehearsal with 56 servers had one relay at 126 s.
+
+## Live traffic costs 45 times a gap's event
 
 A server in `federation` handles its 400 events a second one at a time: a TLS record in and up to five out (16% of the CPU), a signature (7%),
 a commit (13%), a pass over the room's links (10%) and a `/sync` response (about 18%). Nothing dominates, and the virtual machines' system calls
@@ -54,6 +59,7 @@ leaves under 15 in a minute. Next: let a server with unfinished imports refuse g
 |---|---|
 | Every runner received all awaited events from host 0 as a heal began, over the shaped link. For `heal-radio` I estimate 2 MB, or 9 s of the link | `--dedicated-coordinator`, and zstd. `eight-sites` has no ninth site for the coordinator, so its figures still include that traffic |
 | One virtual machine with 46% steal time made `federation` 24.6 s, where 395 servers needed at most 11 | The report has `host_steal_percent`. A 3 s CPU test before a run did not predict it: that run still had a host at 36% |
+| The shaper between machines has one queue for each machine. With several senders, 46 MB crossed 10 Mbit/s each way in 14 s | Those runs are marked as not valid. Check `cut_bytes` against the rate |
 | A profiler adds about 30 MiB | It is attached for a few seconds only, and never in a reported run |
 | The checker took 13 minutes on host 0 while 57 hosts idled | Each host checks its own record: about a minute ([checker.md](checker.md)) |
 | SIGKILL keeps the page cache and resets connections. Cutting a machine's power also kills its runner and the record of sends | `power_loss` shuts down one server's file system. `interop/durability.py` covers whole machines |
