@@ -79,15 +79,15 @@ and leave rooms. The runner's slow-link bound is now for each direction.
 
 | | Promise | Found by | Fault | State |
 |---|---|---|---|---|
-| 1 | P4 | `many-rooms` | A wiped server got 1,017 of 1,153 rooms back. Proofs beyond a limit of 1,024 were not repeated | Fixed: 20 to 34 s |
+| 1 | P4 | `many-rooms` | A wiped server got 1,017 of 1,153 rooms back. Proofs beyond a limit of 1,024 were not repeated | Fixed: 20 to 37 s |
 | 2 | P3 | 1,100 invites from one server | Accepted invites stayed in the inbox, so after 1 MiB none arrived again: 280 of 1,100 | Fixed: all in 17 s |
 | 3 | Invites | Withdrawal by a third server | The invitee kept a withdrawn invite | Fixed after a second invite; stands if the inviting server has left |
 | 4 | P1 | One flipped bit in `MANIFEST` | The server started without its accounts, and without a warning | Fixed: it refuses to start |
 | 5 | P4 | Random seed 9021 (49 s with 4 servers), then `pause-then-relay` | A pause was taken for congestion, which cost about 25 s a hop: 49.6, 49.7, 71.9 and 60.1 s | Fixed: 3.9 to 4.5 s |
 | 6 | P4, margin | `hostile-slow-link` | 11.5 to 51.9 s over four seeds, against 13.6 s in the first audit | Reduced: 2.9 to 41.6 s over three |
-| 7 | Memory | `many-rooms` | 268 and 274 MiB with 65,000 events | Fixed: 239 to 250 MiB |
+| 7 | Memory | `many-rooms` | 268 and 274 MiB with 65,000 events | Fixed: 239 to 251 MiB |
 
-Three of these came from going just past a limit in `docs/limits.md`. Finding 5 came from reading the times of runs that passed. My first
+Findings 1, 2 and 7 came from going just past a limit in `docs/limits.md`. Finding 5 came from reading the times of runs that passed. My first
 scenario for it paused only the peers of a restarted server, and converged in 2.2 s: the fault needs connections that survive the pause.
 
 Nothing was found by: shared `/sync` chunks read by four users with different rights, filters and codings, before and after redactions and a
@@ -121,7 +121,9 @@ Each pass used seeds that no earlier run had. `interop/` passed at both commits,
 | `faults` | 16.7 | 16.8 | 60 |
 | `hostile-slow-link` | 41.6 | 13.6 | 60 |
 | `long-transfer` | 98.6 | 94.8 | About 126 |
-| `radio-24k` | 86.8 | 80.2 | About 89 |
+| `radio-24k` | 86.8 | 80.2 | About 102 |
+
+At ee75973, after a refactoring of `RoomLink`, ten of the audit scenarios and two random ones ran once more with new seeds, without a violation.
 
 On five separate machines at 84a018f, `interop/durability.py` saw 18 power losses, five of them at once in a partition. Of 136,692 messages
 none was missing or repeated, in `/messages` or `/sync`.
