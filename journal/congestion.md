@@ -42,8 +42,9 @@ rooms, so it takes longer than 1.5 copies of its small gap + 10 s. On 16 kbit/s 
 | Progress credit of 1 MiB after a useful pack | 1.3 to 1.7 without the next row |
 | Lazy links to another site wait 3 s for a reported backlog | 1.04 to 1.05 |
 
-On real servers, 150 on 32 cores then healed in 17.5 and 16.8 s with 0.8 of the permitted bytes. That commit also had the stored packs of
-[cold-ingest.md](cold-ingest.md).
+On real servers, 150 on 32 cores then healed in 17.5 and 16.8 s with 0.8 of the permitted bytes. That commit also had
+[stored packs](stored-packs.md), so the two gains are not separated. The 26 to 40 s above were from an older commit: in alternating runs, the commit before all this work took 20.3 to
+20.5 s, and the last one 15.1 to 19.8 s.
 
 In a simulated federation of 80 servers in 8 sites, keeping working lazy links after a heal and announcing less often took the handshakes across
 the cut from 1,004 to 331, and the bytes from 2.2 to 1.35 times those permitted.
