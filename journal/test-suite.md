@@ -65,8 +65,9 @@ Whole runs in a new clone on two cores, with the host's other cores busy. Tests 
 | 7b78626 | 1,084 | 11:05 |
 | 73926fc | 1,105 | 13:49 |
 | 84a018f | 1,110 | 14:27 |
+| 26fb27c | 1,111 | 15:31 |
 
-In such a run the cores are idle for under a minute. About 27% of the samples of running threads were C1 compilers, probably because
+The last run misses the limit of 15 minutes. No run was made on an idle host. The cores were idle for 5% of it. About 27% of the samples of running threads were C1 compilers, probably because
 most of the JVMs are short-lived. `interop` takes 269 CPU-seconds, with 76 `cluster` commands. A larger heap for Maven changed
 nothing (93 against 95 CPU-seconds for compilation and lint).
 
