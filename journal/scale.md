@@ -19,7 +19,7 @@ between two of them, so a difference is not the gain of one change. [performance
 | 400 servers, heal | 19.2 s in one run: on one side, 15% of the CPU looked parents' IDs up in RocksDB, and imports fell to 7,000 events a second. Pairs had not shown it | The ID tables of the last 390,000 events stay in the heap |
 | 400 servers, bytes | The large room crossed once, 10 MB each way, but 5,600 connections opened across the cut: 1.7 times the permitted bytes | Working lazy links stay after a heal. 1.3 times with a shorter split. **Open** |
 | 400 servers, the hour's backlog | The median server took 27 s and two took 72 and 77 s, a P4 violation. They held several sources for each room and received twice the bytes | An overtaken stream stays closed ([congestion.md](congestion.md)). One more run: median 24.6 s, slowest 55.6 s. The target of 30 s is **open** |
-| 150 servers, satellite, no site labels | About two copies crossed the link in all three runs, 1.7 times the permitted bytes, and delivery within a side had a p99 of 13 s. An earlier commit healed in 18.6 s; not diagnosed | **Open** |
+| 150 servers, satellite, no site labels | About two copies crossed the link in all three runs, 1.7 times the permitted bytes, and delivery within a side had a p99 of 13 s. An earlier commit healed in 18.6 s | With the link emulator on one machine, the same file sent one copy, and so did two simulated runs. Some servers finished sooner than the link allows, so the shaping between the machines is suspect. **Repeat it there** |
 | 150 servers, satellite | 20.2 to 22.7 s with 12 servers on 8 cores, against 18.3 s earlier with a core each. In a rehearsal only 1.4 MB arrived from 7 to 11 s, right after slow start | **Open**: the layout and the commit both changed |
 | 1,000 servers, two a core | **No heal.** See below | **Open** |
 
