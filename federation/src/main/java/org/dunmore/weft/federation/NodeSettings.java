@@ -10,4 +10,9 @@ import java.util.List;
  * @param metered whether peers should avoid this server as a relay and probe it rarely
  * @param seeds the {@code host:port} addresses through which this server learns of the others
  */
-public record NodeSettings(List<String> addresses, String site, boolean metered, List<String> seeds) {}
+public record NodeSettings(List<String> addresses, String site, boolean metered, List<String> seeds) {
+    /** Returns whether no peer can dial this server. */
+    public boolean isBehindNat() {
+        return addresses.isEmpty();
+    }
+}

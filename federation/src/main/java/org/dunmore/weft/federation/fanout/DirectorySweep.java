@@ -27,8 +27,7 @@ public final class DirectorySweep {
 
     /** Starts a sweep if this server has no address and no room. */
     public static void startIfNeeded(NodeContext context, PeerManager peers) {
-        if (context.settings().addresses().isEmpty()
-                && context.rooms().getRooms().isEmpty()) {
+        if (context.settings().isBehindNat() && context.rooms().getRooms().isEmpty()) {
             new DirectorySweep(context, peers).dialNextPeer();
         }
     }

@@ -57,7 +57,7 @@ public final class MemberAudit {
     }
 
     private void auditNextPeer(long now) {
-        boolean behindNat = context.settings().addresses().isEmpty();
+        boolean behindNat = context.settings().isBehindNat();
         boolean metered = context.settings().metered();
         boolean active = now - replicator.getLastAppendMillis() < ACTIVE_MILLIS;
         long idleInterval = metered ? METERED_IDLE_INTERVAL_MILLIS : behindNat ? 0 : IDLE_INTERVAL_MILLIS;

@@ -351,18 +351,18 @@ public final class Connection {
     }
 
     private final class InboundWorker implements FairQueue.Worker {
-        private boolean laneNext;
+        private boolean streamNext;
 
         @Override
         public boolean hasWork() {
-            return open && (hasMessage() || hasLane()) && !isThrottled();
+            return open && (hasMessage() || hasStream()) && !isThrottled();
         }
 
         @Override
         public long runSlice() {
             // Packs alternate with other messages, so that neither kind can starve the other.
-            laneNext = !laneNext;
-            if (hasLane() && (laneNext || !hasMessage())) {
+            streamNext = !streamNext;
+            if (hasStream() && (streamNext || !hasMessage())) {
                 return runNextStream(inboundStreams);
             }
             QueuedMessage queued = messages.remove();
@@ -374,7 +374,7 @@ public final class Connection {
             return !messages.isEmpty() && unsentBytes < MAX_UNSENT_BYTES;
         }
 
-        private boolean hasLane() {
+        private boolean hasStream() {
             return !inboundStreams.isEmpty() && manager.isStorageAvailable();
         }
     }

@@ -405,7 +405,7 @@ public final class PeerManager {
         double distantSilence = peer.hasShortRoundTrip() ? 0 : FAR_SILENCE_MILLIS * getLinkShareFactor();
         double silence = peer.isMetered() ? METERED_SILENCE_MILLIS : distantSilence;
         // A peer that has lost the connection cannot dial a server behind NAT, which must notice that itself.
-        return context.settings().addresses().isEmpty() ? Math.min(silence, MAX_SILENCE_BEHIND_NAT_MILLIS) : silence;
+        return context.settings().isBehindNat() ? Math.min(silence, MAX_SILENCE_BEHIND_NAT_MILLIS) : silence;
     }
 
     private void sendDirectoryDigest(Connection connection) {

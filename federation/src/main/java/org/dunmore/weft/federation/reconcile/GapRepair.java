@@ -75,7 +75,7 @@ final class GapRepair {
             if (connection == null) {
                 continue;
             }
-            long delay = replica.getRights().isJoined(link.getPeer().getName())
+            long delay = replica.isMember(link.getPeer().getName())
                     ? replica.getDissemination().getRepairDelayMillis(link)
                             + getCongestionDelayMillis(link, connection, now)
                     : 0;
@@ -118,14 +118,19 @@ final class GapRepair {
         fastBeforeTrial = isImportingFast(link, now);
         if (fastBeforeTrial || isProgressing(link, now)) {
             trials.recordFailure(now);
-            lastUselessTrialMillis = fastBeforeTrial ? now : lastUselessTrialMillis;
+            if (fastBeforeTrial) {
+                lastUselessTrialMillis = now;
+            }
             trialLink = link.getPeer().hasShortRoundTrip() && !fastBeforeTrial ? null : link;
             rateBeforeTrial = Math.max(rate, transfer.getMeanRate());
         }
         link.getSubscription().startGraft(now);
     }
 
-    /** If a second source is not faster than the first was alone, the two only share the link. Beside a fast source, a trial only fetches what that one may be withholding. */
+    /**
+     * If a second source is not faster than the first was alone, the two only share the link. Beside a fast source, a
+     * trial only fetches what that one may be withholding.
+     */
     private void endUselessTrial(long now) {
         RoomLink link = trialLink;
         if (link != null && now - link.getSubscription().lastGraftMillis >= getStallMillis(link)) {
@@ -151,7 +156,8 @@ final class GapRepair {
     }
 
     /**
-     * Returns how long to wait for the next pack of a gap that is on its way through the tree. Lazy links within a site do not wait, and those to a site nearby only briefly, so that a false report delays little.
+     * Returns how long to wait for the next pack of a gap that is on its way through the tree. Lazy links within a
+     * site do not wait, and those to a site nearby only briefly, so that a false report delays little.
      */
     private long getBacklogWaitMillis(RoomLink link, long now) {
         if (!isBacklogRecent(link, now)) {
@@ -191,7 +197,7 @@ final class GapRepair {
         }
         // A stall of this process looks like a stall of its source.
         boolean stalled = scheduler.hasStalledSince(now - getStallMillis(link));
-        if (isImportingFast(link, now) || (stalled && (isCostly(link) || isBacklogRecent(link, now)))) {
+        if (isImportingFast(link, now) || (stalled && yieldsToServerLoad(link, now))) {
             return true;
         }
         return isProgressing(link, now) && (isCostly(link) || now < trials.getEndMillis());
@@ -201,7 +207,12 @@ final class GapRepair {
     private boolean isImportingFast(RoomLink link, long now) {
         return replica.hasQueuedPacks()
                 || transfer.isFast(now)
-                || (serverTransfer.isFast(now) && (isCostly(link) || isBacklogRecent(link, now)));
+                || (serverTransfer.isFast(now) && yieldsToServerLoad(link, now));
+    }
+
+    /** A cheap graft in a room without a backlog does not wait for a busy server. */
+    private boolean yieldsToServerLoad(RoomLink link, long now) {
+        return isCostly(link) || isBacklogRecent(link, now);
     }
 
     private boolean isProgressing(RoomLink link, long now) {

@@ -111,7 +111,7 @@ final class LinkAdvertiser {
     private long announceTips(Connection current, long now) {
         Room room = replica.getRoom();
         boolean changed = announcedLength != room.getLength();
-        if ((!changed && announcedAllTips) || !replica.getRights().isJoined(peer.getName())) {
+        if ((!changed && announcedAllTips) || !replica.isMember(peer.getName())) {
             return Scheduler.NEVER;
         }
         long interval = replica.getDissemination().getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
@@ -141,7 +141,7 @@ final class LinkAdvertiser {
     private void sendRoomProof(Connection source, long now) {
         Room room = replica.getRoom();
         proofRequested = false;
-        if (!replica.getRights().isJoined(peer.getName())) {
+        if (!replica.isMember(peer.getName())) {
             return;
         }
         proofBackoff.recordFailure(now);

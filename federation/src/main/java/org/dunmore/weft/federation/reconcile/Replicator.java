@@ -193,7 +193,9 @@ public final class Replicator {
                 || !Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
             throw new MalformedDataException("room proof is not an event that this server signed in that room");
         }
-        removeFinishedFetches();
+        if (fetchDeadlines.size() >= MAX_EMPTY_ROOMS) {
+            removeFinishedFetches();
+        }
         // A proof that is ignored comes again: the peer repeats its announcement, and this server its UnknownRoom.
         if (fetchDeadlines.size() < MAX_EMPTY_ROOMS) {
             openReplica(proof.roomId())

@@ -204,7 +204,7 @@ public final class RoomLink {
             }
             case Unsubscribe _ -> closeOutbound();
             case HeadsRequest _ -> {
-                boolean permitted = replica.getRights().isJoined(peer.getName());
+                boolean permitted = replica.isMember(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
                 source.sendMessage(new Heads(roomId, heads));
                 return HeadsBuilder.estimateCost(room, heads)
