@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.server.transport.Sockets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,10 +163,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** Closes at once. The TLS handler would first wait for unsent bytes, and go on reading meanwhile. */
     void close() {
-        ChannelHandlerContext first = channel.pipeline().firstContext();
-        var _ = first != null ? first.close() : channel.close();
+        Sockets.closeAtOnce(channel);
     }
 
     private void startRequest(HttpRequest head, int headBytes) {

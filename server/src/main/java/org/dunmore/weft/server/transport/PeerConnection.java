@@ -113,9 +113,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** Resets the connection without a notification. */
     void abortConnection() {
         closed = true;
-        // Closing from the TLS handler's context skips close_notify, which would wait behind unsent bytes.
-        ChannelHandlerContext first = channel.pipeline().firstContext();
-        var _ = first != null ? first.close() : channel.close();
+        Sockets.closeAtOnce(channel);
     }
 
     /** Resets the connection and notifies the listener, once. */

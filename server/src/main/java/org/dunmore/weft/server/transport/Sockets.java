@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -24,6 +26,12 @@ public final class Sockets {
         IoEventLoopGroup group =
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("weft-loop"), EpollIoHandler.newFactory());
         return group.next();
+    }
+
+    /** Skips TLS's close_notify, which would wait behind unsent bytes while the TLS handler goes on reading. */
+    public static void closeAtOnce(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        var _ = first != null ? first.close() : channel.close();
     }
 
     /** Closes all channels of {@code eventLoop} and returns when its thread has ended. */
