@@ -2,6 +2,7 @@
 # The entry point of a release directory, where build.sh installs it as "weft". It needs only a JDK 25.
 #   WEFT_JVM_OPTIONS  further JVM options, separated by spaces
 #   WEFT_LAB_MAIN     a lab main class to run with the server's JVM options, such as a hostile server
+#   WEFT_SERVER_RELEASE  the release directory whose servers a scenario starts, by default this one
 set -euo pipefail
 WEFT_RELEASE=$(dirname "$(readlink -f "$0")")
 # In the C locale the JVM cannot open a path outside ASCII, and in others it would format numbers with other digits.
@@ -25,6 +26,7 @@ options=(
 
 case ${1-} in
   scenario | simulate)
+    WEFT_RELEASE=${WEFT_SERVER_RELEASE-$WEFT_RELEASE}
     # A pause of the load generator would count as latency of the servers.
     exec "$JAVA_HOME/bin/java" -XX:+UseZGC "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
