@@ -132,6 +132,14 @@ public final class StateGraph {
         return key == null ? null : states.getEvent(frontier, key.index());
     }
 
+    /**
+     * Returns true only if {@code event} is in the state after each element of {@code frontier}, which is not empty, and
+     * so in its resolved state. Never resolves state.
+     */
+    public boolean isUnconflicted(int frontier, StateEvent event) {
+        return states.isUnconflicted(frontier, event);
+    }
+
     /** Returns whether any state event that was ever authorized in the room refers to {@code userId}. */
     public boolean namesUser(String userId) {
         return keys.findUser(userId) != null;

@@ -82,6 +82,12 @@ final class StateStore {
         return (state == null ? getState(frontier) : state).getByKeyIndex(keyIndex);
     }
 
+    boolean isUnconflicted(int frontier, StateEvent event) {
+        return !table.isWide(frontier)
+                && event.equals(
+                        findUnconflictedEvent(table.getListedElements(frontier), graph.getKeyIndex(event.index)));
+    }
+
     private @Nullable StateEvent findUnconflictedEvent(int[] elements, int keyIndex) {
         work.addOperations(elements.length, 20);
         StateEvent event = getStateAfter(elements[0]).getByKeyIndex(keyIndex);

@@ -99,6 +99,8 @@ final class InboundStream implements Connection.StreamWorker {
         if (status == Status.CAUGHT_UP && (caughtUpMillis != Scheduler.NEVER || partialPack != null)) {
             throw new MalformedDataException("unexpected CAUGHT_UP status");
         }
+        // FORBIDDEN can interrupt a pack, and another room's chunks may follow at once.
+        endPartialPack();
         lastChunkMillis = replica.getNow();
         enqueueItem(new Item(new byte[STATUS_BYTES], status));
     }

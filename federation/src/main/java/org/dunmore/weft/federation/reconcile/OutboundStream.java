@@ -100,19 +100,26 @@ final class OutboundStream implements Connection.StreamWorker {
 
     @Override
     public boolean hasWork() {
-        return !closed && (pendingPack != null || hasStaleRights() || cursor < getLimit() || isStatusDue());
+        return !closed
+                && (pendingPack != null || hasStaleRights() || cursor < getLimit() || isStatusDue())
+                && replica.getRights().isCurrentFor(connection.getPeer().getName());
     }
 
     @Override
     public long runSlice() {
         long cost = 1;
-        if (pendingPack == null) {
-            if (hasStaleRights()) {
-                cost += updateRights();
+        if (hasStaleRights()) {
+            boolean couldRead = mayRead;
+            cost += updateRights();
+            if (couldRead && !mayRead && pendingPack != null) {
+                // The holdings already include the unsent pack, so the peer must subscribe again for its removal.
+                close();
+                connection.sendMessage(new StreamStatus(request.streamId(), Status.FORBIDDEN));
+                return cost;
             }
-            if (cursor < getLimit()) {
-                cost += preparePack();
-            }
+        }
+        if (pendingPack == null && cursor < getLimit()) {
+            cost += preparePack();
         }
         if (pendingPack != null) {
             cost += sendChunk(pendingPack);

@@ -1,12 +1,20 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
 
 /** Who may read a room, by the state that was current at the last refresh. */
 final class ReadRights {
@@ -15,6 +23,15 @@ final class ReadRights {
     private RoomState state = RoomState.EMPTY;
     private int serversVersion = -1;
     private int version = -1;
+    private int refreshedFrontier = StateGraph.EMPTY_FRONTIER;
+
+    /** A join that is unconflicted in {@code frontier}, which proves that its user's server is joined there. */
+    private record JoinProof(StateEvent join, int frontier) {}
+
+    private final Map<String, JoinProof> proofs = new HashMap<>();
+
+    /** The servers for which no proof was found since the last refresh. */
+    private final Set<String> unprovenServers = new HashSet<>();
 
     ReadRights(Room room) {
         this.room = room;
@@ -26,6 +43,8 @@ final class ReadRights {
         RoomState currentState = room.getCurrentState();
         boolean joinRuleChanged = !currentState.getJoinRule().equals(state.getJoinRule());
         state = currentState;
+        refreshedFrontier = room.getCurrentFrontier();
+        unprovenServers.clear();
         if (servers.getVersion() == serversVersion && !joinRuleChanged) {
             return false;
         }
@@ -33,7 +52,49 @@ final class ReadRights {
         version++;
         boolean changed = !joinedServers.equals(servers.getJoinedServers());
         joinedServers = new LinkedHashSet<>(servers.getJoinedServers());
+        proofs.keySet().retainAll(joinedServers);
         return changed;
+    }
+
+    /**
+     * Returns true only if no event stored since the last refresh has changed the rights of {@code serverName}. Never
+     * resolves state, so it returns false for a server with no unconflicted join.
+     */
+    boolean isCurrentFor(String serverName) {
+        int frontier = room.getCurrentFrontier();
+        if (frontier == refreshedFrontier) {
+            return true;
+        }
+        if (!isJoined(serverName) || unprovenServers.contains(serverName)) {
+            return false;
+        }
+        JoinProof proof = proofs.get(serverName);
+        if (proof != null && proof.frontier == frontier) {
+            return true;
+        }
+        StateEvent join = proof != null && room.getStateGraph().isUnconflicted(frontier, proof.join)
+                ? proof.join
+                : findUnconflictedJoin(serverName, frontier);
+        if (join == null) {
+            unprovenServers.add(serverName);
+            return false;
+        }
+        proofs.put(serverName, new JoinProof(join, frontier));
+        return true;
+    }
+
+    private @Nullable StateEvent findUnconflictedJoin(String serverName, int frontier) {
+        List<StateEvent> joins = new ArrayList<>();
+        state.forEach(event -> {
+            if (event.getMembership() == Membership.JOIN
+                    && Identifiers.isUserOfServer(event.getStateKey(), serverName)) {
+                joins.add(event);
+            }
+        });
+        return joins.stream()
+                .filter(join -> room.getStateGraph().isUnconflicted(frontier, join))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns a number, not negative after the first refresh, that changes whenever a right may have. */

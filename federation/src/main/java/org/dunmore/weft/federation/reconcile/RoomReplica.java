@@ -71,9 +71,6 @@ public final class RoomReplica {
 
     private int observedLength;
 
-    /** The log's length when the rights were last refreshed. Later events may have removed a reader. */
-    private int checkedLength;
-
     private long costSinceRefresh;
     private long lastRefreshCost;
 
@@ -206,7 +203,7 @@ public final class RoomReplica {
 
     /** Returns how much of the log may leave this server: an origin sends an event only when it is durable. */
     int getSendableLength() {
-        int length = syncingPositions.isEmpty() ? checkedLength : Math.min(checkedLength, syncingPositions.element());
+        int length = syncingPositions.isEmpty() ? room.getLength() : syncingPositions.element();
         return unsyncedPosition < 0 ? length : Math.min(length, unsyncedPosition);
     }
 
@@ -232,7 +229,7 @@ public final class RoomReplica {
         observedLength = room.getLength();
     }
 
-    /** Passes on what was appended since the last call. Returns false if it put that off for a later call. */
+    /** Passes on what was appended since the last call. Returns false if the rights await a refresh by a later call. */
     boolean publishAppended() {
         if (unsyncedPosition >= 0) {
             syncingPositions.add(unsyncedPosition);
@@ -244,16 +241,16 @@ public final class RoomReplica {
             });
         }
         // In a catch-up, resolving the current state may take at most a fifth of the time.
-        if (costSinceRefresh < 4 * lastRefreshCost
-                && hasQueuedPacks()
-                && replicator.getPeers().isStorageAvailable()) {
-            return false;
+        boolean refreshDue = costSinceRefresh >= 4 * lastRefreshCost
+                || !hasQueuedPacks()
+                || !replicator.getPeers().isStorageAvailable();
+        if (refreshDue) {
+            refreshRights();
         }
-        refreshRights();
         sendingLinks.forEach(RoomLink::wakeOutbound);
         packs.scheduleBuild();
         alarm.wakeAfter(APPEND_COALESCE_MILLIS);
-        return true;
+        return refreshDue;
     }
 
     PackImport startImport(byte[] bytes) {
@@ -416,7 +413,7 @@ public final class RoomReplica {
         if (wasJoined != isJoined() && !firstRefresh) {
             replicator.notifyJoinChanged(this);
         }
-        checkedLength = room.getLength();
+
         costSinceRefresh = 0;
         lastRefreshCost = room.getWorkCount() - startWorkCount;
         if (lastDeliverer != null) {

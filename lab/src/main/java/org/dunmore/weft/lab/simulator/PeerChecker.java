@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
@@ -34,7 +35,13 @@ final class PeerChecker implements Simulation.FrameListener {
 
     private record ReceiptKey(SimulatedServer offerer, EventId eventId) {}
 
+    private static final class PartialPack {
+        final ByteWriter bytes = new ByteWriter();
+        boolean restricted;
+    }
+
     private final Simulation simulation;
+    private final Map<StreamKey, PartialPack> partialPacks = new HashMap<>();
     private final Set<ReceiptKey> settledReceipts = new HashSet<>();
     private final Map<StreamKey, Message.Subscribe> subscriptions = new HashMap<>();
 
@@ -55,16 +62,32 @@ final class PeerChecker implements Simulation.FrameListener {
         }
         if (message instanceof Message.Subscribe subscribe) {
             subscriptions.put(new StreamKey(target, source, subscribe.streamId()), subscribe);
+            partialPacks.remove(new StreamKey(target, source, subscribe.streamId()));
         } else if (message instanceof Message.Receipt receipt && receipt.settled()) {
             settledReceipts.add(new ReceiptKey(target, receipt.eventId()));
-        } else if (source.isHonest()
-                && message instanceof Message.PackChunk chunk
-                && chunk.bytes().length == chunk.packLength()) {
-            checkReadRight(
-                    source,
-                    target,
-                    requireNonNull(subscriptions.get(new StreamKey(source, target, chunk.streamId()))),
-                    chunk.bytes());
+        } else if (source.isHonest() && message instanceof Message.PackChunk chunk) {
+            checkChunk(new StreamKey(source, target, chunk.streamId()), chunk);
+        }
+    }
+
+    /** Checks a pack when it is complete, if its subscriber lacked the full read right at any of its chunks. */
+    private void checkChunk(StreamKey key, Message.PackChunk chunk) {
+        Message.Subscribe subscribe = requireNonNull(subscriptions.get(key));
+        Room room = key.source.getRoom(subscribe.roomId());
+        PartialPack pack = chunk.offset() == 0 ? new PartialPack() : partialPacks.get(key);
+        if (pack == null) {
+            // The stream resumes a pack whose start another stream carried.
+            return;
+        }
+        pack.bytes.writeBytes(chunk.bytes());
+        pack.restricted |= !room.getServers().isJoined(key.subscriber.getName())
+                && !mayJoin(room.getCurrentState(), subscribe.joiningUser());
+        partialPacks.put(key, pack);
+        if (pack.bytes.size() == chunk.packLength()) {
+            partialPacks.remove(key);
+            if (pack.restricted) {
+                checkRestrictedPack(key.source, key.subscriber, room, pack.bytes.toByteArray());
+            }
         }
     }
 
@@ -99,14 +122,7 @@ final class PeerChecker implements Simulation.FrameListener {
     }
 
     /** A server without a right is sent only the past of state events, any of which can end a join, and only if it ever joined. */
-    private static void checkReadRight(
-            SimulatedServer source, SimulatedServer target, Message.Subscribe subscribe, byte[] pack) {
-        Room room = source.findRoom(subscribe.roomId());
-        if (room == null
-                || room.getServers().isJoined(target.getName())
-                || mayJoin(room.getCurrentState(), subscribe.joiningUser())) {
-            return;
-        }
+    private static void checkRestrictedPack(SimulatedServer source, SimulatedServer target, Room room, byte[] pack) {
         List<StoredEvent> events =
                 IntStream.range(0, room.getLength()).mapToObj(room::getEvent).toList();
         List<StoredEvent> stateEvents = events.stream()

@@ -1,0 +1,28 @@
+# Read rights during a catch-up
+
+## Problem
+
+A server resolves the current state for at most a fifth of a catch-up, and served streams by the last resolution in between. Seed 3540 (at
+fd25c4d) showed the result: a server whose leave was stored but not yet resolved was sent events that are not in the leave's past.
+Reading the code showed a second case that the simulator did not check: a pack of several chunks, up to 6 MiB, was always finished, however
+long after a kick.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Send only events stored before the last resolution | The former design. It limits the leak, and delays each relayed pack until the next resolution |
+| Resolve after every pack with a state event | Not built. At 0.2% membership changes that is every pack, and a member can make each resolution cost 100 ms or more |
+| Stop all streams until the next resolution | Not built. It stalls the relay of a gap for the same reason |
+| Stop only the streams of servers that a new member event names | Wrong. Resolution can drop a join because of any state event, even a topic (seed 36505 in [simulator.md](simulator.md)) |
+| Prove the right without resolving | Chosen |
+
+## The proof
+
+Resolution keeps every unconflicted event. So if one join of a server's user is in the state after each element of the current frontier, the
+server is joined. `ReadRights` keeps that join for each reader, and checks it once for each new frontier, at one look-up an element. It looks
+for another only if the check fails. A reader with no such join, and a user who is about to join, wait for the next resolution, as all readers did before.
+Readers with a proof now get each pack as soon as it is stored.
+
+The right is checked before each chunk, and a pack in progress ends with *forbidden*. `RemovalDuringCatchUpTest` fails if the proof is skipped. The
+simulator's check now covers packs of several chunks.
