@@ -6,6 +6,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.PackCodec;
@@ -22,6 +23,18 @@ final class InboundStream implements Connection.StreamWorker {
 
     /** Enough to end a poll, so that sockets and other rooms are served between two slices of a costly pack. */
     private static final int BORROWED_SLICE_COST = 2000;
+
+    /**
+     * About three usual packs. A larger window would fill the connection's buffers ahead of other rooms' events, and be
+     * lost when another source overtakes the stream.
+     */
+    private static final int MIN_WINDOW_BYTES = 384 << 10;
+
+    /** About the rate of an import, which the window must sustain for a round trip. */
+    private static final int WINDOW_BYTES_PER_MILLISECOND = 8000;
+
+    private static final int MAX_WINDOW_BYTES = 8 << 20;
+    private static final int MIN_CREDIT_BYTES = MIN_WINDOW_BYTES / 3;
 
     /** A whole pack, or a status if {@code status} is not null. */
     private record Item(byte[] bytes, @Nullable Status status) {}
@@ -44,6 +57,7 @@ final class InboundStream implements Connection.StreamWorker {
     private int backlogCount;
     private boolean largeGap;
     private int bufferedBytes;
+    private int uncreditedBytes;
     private long receivedBytes;
     private long lastChunkMillis;
     private long caughtUpMillis = Scheduler.NEVER;
@@ -64,6 +78,15 @@ final class InboundStream implements Connection.StreamWorker {
         openedMillis = replica.getNow();
         openedLength = replica.getRoom().getLength();
         lastChunkMillis = openedMillis;
+    }
+
+    /** Returns how many bytes the source may send ahead of the import. */
+    int getWindowBytes() {
+        return Math.clamp(
+                MIN_WINDOW_BYTES
+                        + (long) WINDOW_BYTES_PER_MILLISECOND * link.getPeer().getRoundTripMillis(),
+                MIN_WINDOW_BYTES,
+                MAX_WINDOW_BYTES);
     }
 
     void receiveChunk(PackChunk chunk) {
@@ -218,6 +241,7 @@ final class InboundStream implements Connection.StreamWorker {
             currentImport = null;
             removeItem();
             if (resolution == PackImport.Resolution.COMPLETE) {
+                returnCredit(item.bytes.length);
                 return cost + replica.finishImport(this, packImport, item.bytes);
             }
             link.getSubscription().resynchronizeStream("sent events with unknown parents");
@@ -246,6 +270,14 @@ final class InboundStream implements Connection.StreamWorker {
             table.hashingStream = this;
         }
         return table.hashingStream == null;
+    }
+
+    private void returnCredit(int byteCount) {
+        uncreditedBytes += byteCount;
+        if (uncreditedBytes >= MIN_CREDIT_BYTES) {
+            connection.sendMessage(new Credit(replica.getRoom().getId(), id, uncreditedBytes));
+            uncreditedBytes = 0;
+        }
     }
 
     private void recordProgress(PackChunk chunk) {

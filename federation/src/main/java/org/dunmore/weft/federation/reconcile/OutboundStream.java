@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.Status;
@@ -57,6 +58,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private int rightsVersion = -1;
     private boolean mayRead;
 
+    private long creditBytes;
     private int cursor;
     private int targetCount;
     private byte @Nullable [] pendingPack;
@@ -74,6 +76,7 @@ final class OutboundStream implements Connection.StreamWorker {
         this.request = request;
         this.holdings = holdings;
         resumePoint = request.resumePoint();
+        creditBytes = request.creditBytes();
         targetCount = connection.getPeer().hasShortRoundTrip() ? MAX_TARGET_COUNT : MIN_TARGET_COUNT;
     }
 
@@ -84,6 +87,13 @@ final class OutboundStream implements Connection.StreamWorker {
         range.addTo(held);
         if (cursor == range.getStartPosition()) {
             cursor = range.getEndPosition();
+        }
+    }
+
+    void addCredit(Credit credit) {
+        if (credit.streamId() == request.streamId()) {
+            creditBytes += credit.byteCount();
+            scheduleWork();
         }
     }
 
@@ -101,7 +111,7 @@ final class OutboundStream implements Connection.StreamWorker {
     @Override
     public boolean hasWork() {
         return !closed
-                && (pendingPack != null || hasStaleRights() || cursor < getLimit() || isStatusDue())
+                && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
                 && replica.getRights().isCurrentFor(connection.getPeer().getName());
     }
 
@@ -118,7 +128,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 return cost;
             }
         }
-        if (pendingPack == null && cursor < getLimit()) {
+        if (pendingPack == null && cursor < getLimit() && creditBytes > 0) {
             cost += preparePack();
         }
         if (pendingPack != null) {
@@ -279,6 +289,7 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     private void startPack(byte[] bytes, EventSet held, int limit) {
+        creditBytes -= bytes.length;
         pendingOffset = 0;
         if (resumePoint != null
                 && resumePoint.length() < bytes.length

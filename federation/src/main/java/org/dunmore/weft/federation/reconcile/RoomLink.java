@@ -14,6 +14,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Backlog;
+import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.Heads;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.Link;
@@ -201,6 +202,12 @@ public final class RoomLink {
             }
             case Subscribe subscribe -> {
                 return openOutbound(source, subscribe);
+            }
+            case Credit credit -> {
+                if (outbound != null) {
+                    outbound.addCredit(credit);
+                }
+                return MESSAGE_COST;
             }
             case Unsubscribe _ -> closeOutbound();
             case HeadsRequest _ -> {

@@ -287,7 +287,8 @@ public final class Subscription {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
         List<Head> heads = HeadsBuilder.buildHeads(replica.getRoom(), suspectedForkOrigins);
-        current.sendMessage(new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint));
+        current.sendMessage(new Subscribe(
+                roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, inbound.getWindowBytes()));
         current.chargeOverhead(HeadsBuilder.estimateCost(replica.getRoom(), heads), "subscriptions");
     }
 

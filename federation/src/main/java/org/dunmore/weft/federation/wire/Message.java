@@ -64,6 +64,7 @@ public sealed interface Message {
      *
      * @param follow whether the stream stays open for new events
      * @param joiningUser a user of the sender who is about to join; empty if the sender is a member
+     * @param creditBytes the initial credit. The source starts a pack only while it has sent fewer bytes than the credit.
      */
     record Subscribe(
             RoomId roomId,
@@ -71,8 +72,12 @@ public sealed interface Message {
             boolean follow,
             String joiningUser,
             List<Head> heads,
-            @Nullable ResumePoint resumePoint)
+            @Nullable ResumePoint resumePoint,
+            int creditBytes)
             implements RoomMessage {}
+
+    /** Adds to the credit of a stream. */
+    record Credit(RoomId roomId, int streamId, int byteCount) implements RoomMessage {}
 
     /** The first {@code length} bytes of a pack of {@code eventCount} events that the subscriber already has. */
     record ResumePoint(int eventCount, int length, byte[] digest) {}

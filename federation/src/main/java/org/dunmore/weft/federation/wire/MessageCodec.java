@@ -16,6 +16,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Backlog;
+import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
@@ -73,6 +74,7 @@ public final class MessageCodec {
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
             case Backlog m -> writeHeader(30, m, out).writeVarint(m.eventCount());
+            case Credit m -> writeHeader(31, m, out).writeVarint(m.streamId()).writeVarint(m.byteCount());
             case RemovalHint m -> writeHeader(21, m, out).writeString(m.writerName());
             case HeadsRequest m -> writeHeader(22, m, out);
             case Heads m -> writeHeader(23, m, out).writeList(m.heads(), Head::write);
@@ -141,6 +143,7 @@ public final class MessageCodec {
             case 19 -> readSubscribe(roomId, in);
             case 20 -> new Unsubscribe(roomId);
             case 30 -> new Backlog(roomId, in.readVarint());
+            case 31 -> new Credit(roomId, in.readVarint(), in.readVarint());
             case 21 -> new RemovalHint(roomId, in.readString(Identifiers.MAX_BYTES, "server name"));
             case 22 -> new HeadsRequest(roomId);
             case 23 -> new Heads(roomId, readHeads(in));
@@ -177,6 +180,7 @@ public final class MessageCodec {
         if (point != null) {
             out.writeVarint(point.eventCount()).writeVarint(point.length()).writeBytes(point.digest());
         }
+        out.writeVarint(message.creditBytes());
     }
 
     private static List<EventId> readTips(ByteReader in) {
@@ -195,7 +199,8 @@ public final class MessageCodec {
                                 in.readVarint(Pack.MAX_EVENTS, "event count"),
                                 in.readVarint(PackCodec.MAX_BYTES, "resume offset"),
                                 in.readBytes(Sha256.BYTES))
-                        : null);
+                        : null,
+                in.readVarint());
     }
 
     private static List<Head> readHeads(ByteReader in) {

@@ -39,8 +39,14 @@ final class RequestFlood implements Attack {
         RoomId roomId = context.room.getId();
         requests.clear();
         if (++tickCount % TICKS_PER_LARGE_REQUEST == 0) {
-            requests.add(
-                    new Subscribe(roomId, requestId++, true, "", context.drawHeads(Head.MAX_COUNT, 2, true), null));
+            requests.add(new Subscribe(
+                    roomId,
+                    requestId++,
+                    true,
+                    "",
+                    context.drawHeads(Head.MAX_COUNT, 2, true),
+                    null,
+                    Integer.MAX_VALUE));
         }
         for (int round = 0; round < ROUNDS_PER_TICK; round++) {
             requests.addAll(List.of(
@@ -54,7 +60,7 @@ final class RequestFlood implements Attack {
                     new Announce(roomId, context.drawEventIds(4)),
                     new UnknownRoom(roomId),
                     new HeadsRequest(new RoomId(context.drawEventId())),
-                    new Subscribe(roomId, requestId++, true, "", List.of(), null)));
+                    new Subscribe(roomId, requestId++, true, "", List.of(), null, Integer.MAX_VALUE)));
         }
         // Each change of the reported members spreads through the room's tree.
         requests.add(

@@ -26,9 +26,6 @@ public final class ServerProcess implements TimeSource {
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final int MAX_POLL_LATENCY_MICROS = 200;
 
-    /** The time that a poll with remaining work stands for. */
-    private static final long SLICE_MICROS = 1000;
-
     private static final long SEAL_POLL_MILLIS = 1000;
 
     private record SyncWaiter(long writeCount, Runnable action) {}
@@ -251,7 +248,7 @@ public final class ServerProcess implements TimeSource {
         }
         long dueMicros = queue.getNowMicros() + delayMillis * 1000;
         if (delayMillis == 0 || disk.getWriteCount() != writeCount) {
-            requestPoll(SLICE_MICROS);
+            requestPoll(server.getSliceMillis() * 1000L);
         } else if (dueMicros < timerMicros) {
             timerMicros = dueMicros;
             queue.scheduleAction(delayMillis * 1000, () -> {

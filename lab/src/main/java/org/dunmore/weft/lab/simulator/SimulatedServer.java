@@ -40,6 +40,7 @@ public final class SimulatedServer {
     private boolean powered = true;
     private long clockSkewMillis;
     private int syncMillis = 2;
+    private int sliceMillis = 1;
 
     SimulatedServer(Simulation simulation, int index) {
         this.simulation = simulation;
@@ -94,6 +95,11 @@ public final class SimulatedServer {
     /** Sets the mean latency of a sync, at once. */
     public void setSyncMillis(int syncMillis) {
         this.syncMillis = syncMillis;
+    }
+
+    /** Sets the time that a poll with remaining work stands for, at once. */
+    public void setSliceMillis(int sliceMillis) {
+        this.sliceMillis = sliceMillis;
     }
 
     public boolean isHonest() {
@@ -211,6 +217,10 @@ public final class SimulatedServer {
 
     long getClockSkewMillis() {
         return clockSkewMillis;
+    }
+
+    int getSliceMillis() {
+        return sliceMillis;
     }
 
     int getSyncMillis() {

@@ -71,7 +71,7 @@ class RandomMessageTest {
         private Message drawMessage(PeerConnection peer) {
             RandomGenerator random = context.random;
             RoomId roomId = random.nextInt(10) == 0 ? new RoomId(drawId()) : context.room.getId();
-            return switch (random.nextInt(14)) {
+            return switch (random.nextInt(15)) {
                 case 0 -> new Link(roomId, pickElement(List.of(LinkMode.values())));
                 case 1 -> new Announce(roomId, drawList(this::drawId));
                 case 2 -> new Presence(roomId, drawList(random::nextInt));
@@ -92,6 +92,7 @@ class RandomMessageTest {
                                     "@u0:" + peer.serverName,
                                     pickElement(CONTENTS.subList(2, 5)))));
                 case 12 -> new Message.RemovalHint(roomId, "s" + random.nextInt(6) + ".weft.test");
+                case 13 -> new Message.Credit(roomId, 1_000_000 + random.nextInt(1000), drawNumber());
                 case 11 ->
                     new StreamStatus(
                             peer.getStreamId(context.room),
@@ -105,7 +106,8 @@ class RandomMessageTest {
                             drawList(this::drawHead),
                             random.nextBoolean()
                                     ? null
-                                    : new ResumePoint(random.nextInt(3), random.nextInt(3), Sha256.hash(new byte[0])));
+                                    : new ResumePoint(random.nextInt(3), random.nextInt(3), Sha256.hash(new byte[0])),
+                            drawNumber());
             };
         }
 

@@ -55,7 +55,13 @@ class ReadRightsTest {
             peer.sendMessage(new HeadsRequest(roomId));
             peer.sendMessage(new UnknownRoom(roomId));
             peer.sendMessage(new Subscribe(
-                    roomId, FIRST_STREAM_ID + tickCount, tickCount % 2 == 0, joiningUser, List.of(), null));
+                    roomId,
+                    FIRST_STREAM_ID + tickCount,
+                    tickCount % 2 == 0,
+                    joiningUser,
+                    List.of(),
+                    null,
+                    Integer.MAX_VALUE));
         }
     }
 

@@ -40,7 +40,8 @@ class RequestFloodTest {
 
             @Override
             public void attackPeer(PeerConnection peer) {
-                peer.sendMessage(new Subscribe(context.room.getId(), streamId++, false, "", List.of(), null));
+                peer.sendMessage(
+                        new Subscribe(context.room.getId(), streamId++, false, "", List.of(), null, Integer.MAX_VALUE));
             }
 
             @Override

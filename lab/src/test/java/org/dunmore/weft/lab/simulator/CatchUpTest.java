@@ -131,6 +131,27 @@ class CatchUpTest {
         large.awaitConvergence(0, 1);
     }
 
+    /** Row 7: the gap waits at its source, not in the connection's buffers ahead of the other room. */
+    @Test
+    void slowImportDoesNotDelayOtherRoom() {
+        Fixture large = Fixture.createFixture(2);
+        Simulation simulation = large.simulation();
+        Fixture small = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
+        large.splitNetwork(0);
+        EventId gapEnd = large.sendMessages(0, 50_000);
+        simulation.runFor(20_000);
+        large.getServer(1).setSliceMillis(200);
+
+        large.getNetwork().healNetwork();
+        simulation.runUntil(() -> large.getRoom(1).getLength() > 1000, 10_000, () -> "no pack arrived");
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(small.awaitEvent(1, small.sendMessage(0))).isLessThanOrEqualTo(500);
+        }
+        assertThat(large.hasEvent(1, gapEnd)).isFalse();
+        large.awaitConvergence(0, 1);
+    }
+
     /** Row 7: a peer that is throttled in one room still delivers in another. */
     @Test
     void brokenRoomDoesNotDelayOtherRoom() {
