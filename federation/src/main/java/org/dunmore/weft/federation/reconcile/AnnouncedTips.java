@@ -6,10 +6,14 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** The tips that one peer announced and that this server may still lack. */
 final class AnnouncedTips {
     private static final int LOOKUP_COST = 100;
+
+    /** A tip that arrives after one look-up in the store is among the recent events, unless it is evicted at once. */
+    private static final long STORE_LOOKUP_INTERVAL_MILLIS = 10_000;
 
     private final Room room;
     private final ArrayDeque<EventId> awaitedTips = new ArrayDeque<>();
@@ -18,6 +22,8 @@ final class AnnouncedTips {
     private List<EventId> newerOffer = List.of();
     private long newerSinceMillis;
     private int checkedLength = -1;
+    private @Nullable EventId absentTip;
+    private long absentTipLookupMillis;
 
     AnnouncedTips(Room room) {
         this.room = room;
@@ -35,6 +41,10 @@ final class AnnouncedTips {
         newerOffer = List.of(eventId);
     }
 
+    boolean isEmpty() {
+        return awaitedTips.isEmpty() && newerTips.isEmpty() && newerOffer.isEmpty();
+    }
+
     void clear() {
         newerOffer = List.of();
         awaitedTips.clear();
@@ -42,15 +52,12 @@ final class AnnouncedTips {
     }
 
     /**
-     * Returns when the oldest tip that is still missing was announced, or {@link Scheduler#NEVER}. A tip announced after
-     * {@code checkBeforeMillis} counts as missing without a look-up, since it is most likely on its way.
+     * Returns when the oldest tip that is still missing was announced, or {@link Scheduler#NEVER}. A tip announced within
+     * {@code delayMillis} counts as missing without a look-up, since it is most likely on its way.
      */
-    long getMissingSinceMillis(long checkBeforeMillis, Connection connection) {
-        while (true) {
+    long getMissingSinceMillis(long now, long delayMillis, Connection connection) {
+        while (!isEmpty()) {
             if (awaitedTips.isEmpty()) {
-                if (newerTips.isEmpty() && newerOffer.isEmpty()) {
-                    return Scheduler.NEVER;
-                }
                 awaitedTips.addAll(newerOffer);
                 awaitedTips.addAll(newerTips);
                 newerOffer = List.of();
@@ -58,17 +65,29 @@ final class AnnouncedTips {
                 newerTips = List.of();
                 checkedLength = -1;
             }
-            if (awaitedSinceMillis > checkBeforeMillis || checkedLength == room.getLength()) {
+            if (awaitedSinceMillis > now - delayMillis || checkedLength == room.getLength()) {
                 return awaitedSinceMillis;
             }
-            if (room.findRecentPosition(awaitedTips.element()) < 0) {
-                connection.chargeOverhead(LOOKUP_COST, "announcements");
-                if (room.findPosition(awaitedTips.element()) < 0) {
-                    checkedLength = room.getLength();
-                    return awaitedSinceMillis;
-                }
+            if (!isStored(awaitedTips.element(), now, connection)) {
+                checkedLength = room.getLength();
+                return awaitedSinceMillis;
             }
             awaitedTips.remove();
         }
+        return Scheduler.NEVER;
+    }
+
+    private boolean isStored(EventId tip, long now, Connection connection) {
+        if (room.findRecentPosition(tip) >= 0) {
+            return true;
+        }
+        if (tip.equals(absentTip) && now - absentTipLookupMillis < STORE_LOOKUP_INTERVAL_MILLIS) {
+            return false;
+        }
+        connection.chargeOverhead(LOOKUP_COST, "announcements");
+        boolean stored = room.findPosition(tip) >= 0;
+        absentTip = stored ? null : tip;
+        absentTipLookupMillis = now;
+        return stored;
     }
 }

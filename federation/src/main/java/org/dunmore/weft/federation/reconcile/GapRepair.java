@@ -65,6 +65,7 @@ final class GapRepair {
     /** Grafts or resynchronizes links whose announcements are overdue, and returns when to call again. */
     long repairGaps(Collection<RoomLink> links, long now) {
         long nextMillis = Scheduler.NEVER;
+        long loadDelay = replica.getLoadBudgets().getGraftDelayMillis(now);
         RoomLink best = null;
         endUselessTrial(now);
         if (replica.getBacklogCount(null) > 0) {
@@ -78,8 +79,9 @@ final class GapRepair {
             long delay = replica.isMember(link.getPeer().getName())
                     ? replica.getDissemination().getRepairDelayMillis(link)
                             + getCongestionDelayMillis(link, connection, now)
+                            + loadDelay
                     : 0;
-            long missingSince = link.announcedTips.getMissingSinceMillis(now - delay, connection);
+            long missingSince = link.announcedTips.getMissingSinceMillis(now, delay, connection);
             long dueMillis = Math.max(missingSince + delay, link.getBudget().getSuspendedUntil());
             nextMillis = Math.min(nextMillis, Math.max(dueMillis, now + RoomReplica.BUSY_INTERVAL_MILLIS));
             if (now < dueMillis) {

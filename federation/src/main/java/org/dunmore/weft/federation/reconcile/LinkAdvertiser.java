@@ -123,6 +123,12 @@ final class LinkAdvertiser {
         if (now < dueMillis) {
             return dueMillis;
         }
+        long slowDueMillis = lastAnnounceMillis + LoadBudgets.SLOW_ANNOUNCE_FACTOR * interval;
+        if (link.getMode() == LinkMode.LAZY
+                && now < slowDueMillis
+                && !replica.getLoadBudgets().tryAcquireAnnouncement(now)) {
+            return slowDueMillis;
+        }
         List<EventId> tips = new ArrayList<>(
                 room.getChains().getTips().stream().map(Branch::getHeadId).toList());
         // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.

@@ -52,6 +52,7 @@ public final class Replicator {
     private final Function<RoomReplica, Dissemination> disseminationFactory;
     private final Consumer<RoomReplica> joinListener;
     private final StreamTable streams;
+    private final LoadBudgets loadBudgets = new LoadBudgets();
     private final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
     private final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
     private final Map<RoomId, RoomReplica> replicas = new LinkedHashMap<>();
@@ -150,6 +151,10 @@ public final class Replicator {
 
     StreamTable getStreams() {
         return streams;
+    }
+
+    LoadBudgets getLoadBudgets() {
+        return loadBudgets;
     }
 
     SizedCache<EncodedPack> getPackCache() {

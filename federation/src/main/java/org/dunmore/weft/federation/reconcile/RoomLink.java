@@ -143,6 +143,15 @@ public final class RoomLink {
         subscription.resetConnection();
     }
 
+    /** Returns whether the link has nothing to do but its rare announcements, like most links of a large room. */
+    boolean isPassive() {
+        return getMode() == LinkMode.NONE
+                && outbound == null
+                && subscription.isIdle()
+                && announcedTips.isEmpty()
+                && replica.isMember(peer.getName());
+    }
+
     /** Brings the mode, subscription and announcements up to date, and returns when to call again. */
     long updateLink(long now) {
         if (connection == null) {

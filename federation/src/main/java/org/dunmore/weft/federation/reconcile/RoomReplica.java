@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -195,6 +196,10 @@ public final class RoomReplica {
 
     long getNow() {
         return scheduler.getNow();
+    }
+
+    LoadBudgets getLoadBudgets() {
+        return replicator.getLoadBudgets();
     }
 
     ReadRights getRights() {
@@ -448,8 +453,12 @@ public final class RoomReplica {
             List.copyOf(links.values()).forEach(RoomLink::discardLink);
             return;
         }
-        long nextMillis = now < disseminationDueMillis ? disseminationDueMillis : updateDissemination(now);
-        List<RoomLink> currentLinks = List.copyOf(links.values());
+        boolean fullUpdate = now >= disseminationDueMillis;
+        long nextMillis = fullUpdate ? updateDissemination(now) : disseminationDueMillis;
+        List<RoomLink> currentLinks = new ArrayList<>(links.values());
+        if (!fullUpdate) {
+            currentLinks.removeIf(RoomLink::isPassive);
+        }
         nextMillis = Math.min(nextMillis, repair.repairGaps(currentLinks, now));
         for (RoomLink link : currentLinks) {
             nextMillis = Math.min(nextMillis, link.updateLink(now));

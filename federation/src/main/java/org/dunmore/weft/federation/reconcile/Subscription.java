@@ -108,6 +108,10 @@ public final class Subscription {
         return inbound;
     }
 
+    boolean isIdle() {
+        return inbound == null && !grafted && joinCallback == null;
+    }
+
     /** Forgets what belonged to the link's former connection. */
     void resetConnection() {
         grafted = false;
@@ -201,6 +205,7 @@ public final class Subscription {
         if (duplicateScore >= MAX_DUPLICATE_SCORE) {
             LOG.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
             lastOvertakenMillis = replica.getNow();
+            replica.getLoadBudgets().recordOvertakenStream(lastOvertakenMillis);
             restartStream();
         }
     }

@@ -1,0 +1,32 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.federation.admission.TokenBucket;
+
+/**
+ * Slows the checks on the trees of all rooms together when they would load a busy server. An exhausted budget only delays
+ * a check by a few seconds, so a peer gains little by exhausting it.
+ */
+final class LoadBudgets {
+    /** Without budget, a lazy link announces at this multiple of its interval. */
+    static final int SLOW_ANNOUNCE_FACTOR = 3;
+
+    private static final long GRAFT_DELAY_MILLIS = 5000;
+
+    private final TokenBucket announcements = new TokenBucket(10, 30);
+
+    /** A stream is overtaken when a graft went around a relay that was only slow. One that withholds causes none. */
+    private final TokenBucket overtakenStreams = new TokenBucket(0.1, 4);
+
+    boolean tryAcquireAnnouncement(long now) {
+        return announcements.tryAcquire(now);
+    }
+
+    void recordOvertakenStream(long now) {
+        overtakenStreams.tryAcquire(now);
+    }
+
+    /** Returns how much longer announced tips may stay missing. */
+    long getGraftDelayMillis(long now) {
+        return overtakenStreams.getAvailableMillis(now) > now ? GRAFT_DELAY_MILLIS : 0;
+    }
+}
