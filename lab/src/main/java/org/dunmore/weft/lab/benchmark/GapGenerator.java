@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.benchmark;
 
+import org.dunmore.weft.core.store.KeyValueStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -39,12 +40,13 @@ final class GapGenerator {
     private static final int USERS_PER_ORIGIN = 20;
     private static final double SENDER_ZIPF = 1.1;
     private static final int LIVE_PACK_SIZE = 32;
+    private static final int MESSAGES_PER_STATE_CHANGE = 500;
 
     private final EventCodec codec = new EventCodec();
     private final RandomGenerator random = new SplittableRandom(1);
     private final TextGenerator text =
             new TextGenerator(new Traffic(1, SENDER_ZIPF, 55, 450, Traffic.Text.ENGLISH, 0, 0));
-    private final RoomRegistry rooms = createRegistry("creator.test");
+    private final RoomRegistry rooms = createRegistry(new MemoryStore(), "creator.test");
     private final Room room = rooms.createRoom("@creator:creator.test", "{}".getBytes(UTF_8));
     private final List<ServerIdentity> origins;
     private final int delayCount;
@@ -72,8 +74,8 @@ final class GapGenerator {
         tips.addAll(room.getTipIds());
     }
 
-    static RoomRegistry createRegistry(String serverName) {
-        return new RoomRegistry(new MemoryStore(), createIdentity(serverName), () -> 0);
+    static RoomRegistry createRegistry(KeyValueStore store, String serverName) {
+        return new RoomRegistry(store, createIdentity(serverName), () -> 0);
     }
 
     static void importPack(RoomRegistry rooms, Room room, Pack pack) {
@@ -94,6 +96,9 @@ final class GapGenerator {
         }
         for (int index = 0; index < messageCount; index++) {
             int user = senders.drawIndex(random);
+            if (index % MESSAGES_PER_STATE_CHANGE == 0) {
+                addEvent(user, createJoin(getUserId(user)));
+            }
             String content = "{\"msgtype\":\"m.text\",\"body\":"
                     + Json.MAPPER.writeValueAsString(text.generateBody(random)) + "}";
             addEvent(user, new EventBody(getUserId(user), EventTypes.MESSAGE, null, content.getBytes(UTF_8)));

@@ -1,7 +1,14 @@
 package org.dunmore.weft.lab.benchmark;
 
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.transport.Sockets;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -20,11 +27,11 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.wire.PackCodec;
 
 /**
- * Measures the size of a gap and the CPU time to import and to serve it, without sockets or disks (docs/performance.md).
+ * Measures the size of a gap and the CPU time to import and to serve it, without sockets (docs/performance.md).
  *
  * <pre>
  * write FILE EVENTS ORIGINS DELAY covering|every   generates a gap; DELAY is the number of events in flight
- * read FILE                                        imports and serves it three times, first in a cold JVM
+ * read FILE DIRECTORY                              imports and serves it three times, first in a cold JVM
  * </pre>
  */
 public final class IngestBenchmark {
@@ -38,16 +45,7 @@ public final class IngestBenchmark {
         if (arguments[0].equals("write")) {
             Room room = new GapGenerator(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]))
                     .generateRoom(Integer.parseInt(arguments[2]));
-            ByteWriter output = new ByteWriter();
-            room.getId().write(output);
-            output.writeList(
-                    encodePacks(room, arguments[5].equals("every")), (pack, writer) -> writer.writeSizedBytes(pack));
-            Files.write(file, output.toByteArray());
-            System.out.printf(
-                    Locale.ROOT,
-                    "%d events, %.1f bytes an event%n",
-                    room.getLength(),
-                    (double) output.size() / room.getLength());
+            writeGap(room, arguments[5].equals("every"), file);
             return;
         }
         ByteReader input = new ByteReader(Files.readAllBytes(file));
@@ -55,19 +53,50 @@ public final class IngestBenchmark {
         List<byte[]> packs = input.readList(
                 Integer.MAX_VALUE, "pack count", reader -> reader.readSizedBytes(PackCodec.MAX_BYTES, "pack length"));
         for (int round = 0; round < ROUND_COUNT; round++) {
-            RoomRegistry rooms = GapGenerator.createRegistry("receiver.test");
+            System.out.print(round == 0 ? "cold: " : "warm: ");
+            measureRound(roomId, packs, Path.of(arguments[2], "round-" + round));
+        }
+    }
+
+    private static void writeGap(Room room, boolean signEveryEvent, Path file) throws IOException {
+        ByteWriter output = new ByteWriter();
+        room.getId().write(output);
+        output.writeList(encodePacks(room, signEveryEvent), (pack, writer) -> writer.writeSizedBytes(pack));
+        Files.write(file, output.toByteArray());
+        System.out.printf(
+                Locale.ROOT,
+                "%d events, %.1f bytes an event%n",
+                room.getLength(),
+                (double) output.size() / room.getLength());
+    }
+
+    /** Imports each pack in one task of an event loop, and keeps it for relaying, as a server does. */
+    private static void measureRound(RoomId roomId, List<byte[]> packs, Path directory) throws IOException {
+        EventLoop eventLoop = Sockets.createEventLoop();
+        try (Database database = new Database(directory);
+                GroupCommitter committer = new GroupCommitter(database, eventLoop, new FailingListener())) {
+            RoomRegistry rooms = GapGenerator.createRegistry(committer.getStore(), "receiver.test");
             Room room = rooms.openRoom(roomId);
             long startNanos = getCpuNanos();
-            packs.forEach(pack -> GapGenerator.importPack(rooms, room, PackCodec.decode(pack)));
+            for (byte[] pack : packs) {
+                eventLoop
+                        .submit(() -> {
+                            committer.getStore().put(Table.PACKS.createKey(0, room.getLength()), pack);
+                            GapGenerator.importPack(rooms, room, PackCodec.decode(pack));
+                        })
+                        .syncUninterruptibly();
+            }
+            eventLoop.submit(committer::awaitDurable).syncUninterruptibly().getNow().join();
             long importedNanos = getCpuNanos();
-            encodePacks(room, false);
+            eventLoop.submit(() -> encodePacks(room, false)).syncUninterruptibly();
             System.out.printf(
                     Locale.ROOT,
-                    "%s: import %.2f, serve %.2f microseconds of CPU an event%n",
-                    round == 0 ? "cold" : "warm",
+                    "import %.2f, serve %.2f microseconds of CPU an event%n",
                     (importedNanos - startNanos) / 1000.0 / room.getLength(),
                     (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
+            eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
         }
+        DataDirectories.deleteDirectory(directory);
     }
 
     private static List<byte[]> encodePacks(Room room, boolean signEveryEvent) {
@@ -99,5 +128,18 @@ public final class IngestBenchmark {
     private static long getCpuNanos() {
         return ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
                 .getProcessCpuTime();
+    }
+
+    private static final class FailingListener implements GroupCommitter.Listener {
+        @Override
+        public void onWritten() {}
+
+        @Override
+        public void onAvailabilityChanged(boolean available) {}
+
+        @Override
+        public void onFailed(RuntimeException cause) {
+            throw cause;
+        }
     }
 }
