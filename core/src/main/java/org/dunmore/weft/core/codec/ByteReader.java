@@ -2,8 +2,6 @@ package org.dunmore.weft.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -126,6 +124,29 @@ public final class ByteReader {
         return (int) value;
     }
 
+    /**
+     * Fills {@code values} from {@code startIndex} on with integers that descend from below {@code bound} and are not
+     * negative. Each is a varint of how many integers it skips.
+     */
+    public void readDescending(int bound, int[] values, int startIndex, String fieldName) {
+        byte[] bytes = buffer;
+        int next = offset;
+        int value = bound;
+        for (int index = startIndex; index < values.length; index++) {
+            int skipped = next < limit ? bytes[next] : -1;
+            if (skipped >= 0 && skipped < value) {
+                next++;
+            } else {
+                offset = next;
+                skipped = readLongerVarint(value - 1, fieldName);
+                next = offset;
+            }
+            value -= skipped + 1;
+            values[index] = value;
+        }
+        offset = next;
+    }
+
     public byte[] readBytes(int length) {
         int start = skip(length);
         return Arrays.copyOfRange(buffer, start, start + length);
@@ -144,14 +165,7 @@ public final class ByteReader {
 
     /** Reads a length-prefixed string and refuses invalid UTF-8. */
     public String readString(int maxBytes, String fieldName) {
-        int length = readVarint(maxBytes, fieldName);
-        try {
-            return UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(buffer, skip(length), length))
-                    .toString();
-        } catch (CharacterCodingException e) {
-            throw new MalformedDataException(fieldName + " is not valid UTF-8", e);
-        }
+        return Utf8.decodeField(readSizedBytes(maxBytes, fieldName), fieldName);
     }
 
     /** Reads a length-prefixed string that this server validated before it stored it. */

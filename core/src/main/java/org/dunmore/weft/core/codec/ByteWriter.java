@@ -113,6 +113,13 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Advances by {@code length} bytes, which the caller fills in {@link #getBuffer()} from the returned offset. */
+    public int reserveBytes(int length) {
+        ensureCapacity(length);
+        size += length;
+        return size - length;
+    }
+
     /** Writes the characters of {@code text}, which must all be ASCII, without a length. */
     @SuppressWarnings("deprecation") // The only copy out of a string that allocates nothing. It drops each high byte.
     public ByteWriter writeAscii(String text) {

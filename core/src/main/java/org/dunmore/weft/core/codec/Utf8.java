@@ -9,6 +9,15 @@ import org.jspecify.annotations.Nullable;
 public final class Utf8 {
     private Utf8() {}
 
+    /** Throws {@link MalformedDataException} if {@code bytes} are not valid UTF-8. */
+    public static String decodeField(byte[] bytes, String fieldName) {
+        String text = decode(bytes);
+        if (text == null) {
+            throw new MalformedDataException(fieldName + " is not valid UTF-8");
+        }
+        return text;
+    }
+
     /** Returns null if {@code bytes} are not valid UTF-8. */
     public static @Nullable String decode(byte[] bytes) {
         String text = new String(bytes, UTF_8);

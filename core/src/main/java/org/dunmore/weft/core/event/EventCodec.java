@@ -15,9 +15,12 @@ public final class EventCodec {
     public static final int FORMAT_VERSION = 1;
 
     private static final byte[] SIGNATURE_CONTEXT = "weft event v1\0".getBytes(UTF_8);
+    private static final byte[] DEFAULT_TYPE = EventTypes.MESSAGE.getBytes(UTF_8);
+    private static final String PREVIOUS_RULE = "previous must be absent exactly at sequence 1";
 
     private final IdSorter sorter = new IdSorter();
     private final ByteWriter scratch = new ByteWriter(1024);
+    private final byte[] contentHash = new byte[Sha256.BYTES];
 
     /** Returns the bytes that an origin signs for the event {@code id}. */
     public static byte[] getSignedBytes(EventId id) {
@@ -40,18 +43,30 @@ public final class EventCodec {
             EventId[] parents,
             long timestamp,
             EventBody body) {
-        requireRule(parents.length <= Event.MAX_PARENTS, "event has more than 64 parents");
-        sorter.sortIds(parents);
-        validateLinks(roomReference, sequence, previous, parents);
-        validateBody(roomReference, body);
-        requireRule(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
-        writeFields(roomReference, origin, sequence, previous, parents, timestamp, body);
-        EventId id = new EventId(Sha256.hash(scratch.getBuffer(), 0, scratch.size()));
-        return new Event(id, roomReference, origin, sequence, previous, parents, timestamp, body);
+        Arrays.sort(parents);
+        writeEvent(roomReference, origin, sequence, previous, parents, timestamp, body);
+        return new Event(hashScratch(), roomReference, origin, sequence, previous, parents, timestamp, body);
+    }
+
+    /**
+     * Like {@link #createEvent}, but returns only the ID.
+     *
+     * @param references the indexes in {@code ids} of all cited events; if {@code sequence} is above 1, the first is {@code previous}
+     */
+    public EventId computeId(
+            EventId roomReference,
+            ServerKey origin,
+            int sequence,
+            EventId[] ids,
+            int[] references,
+            long timestamp,
+            PackedBody body) {
+        writeFields(roomReference, origin, sequence, ids, references, timestamp, body);
+        return hashScratch();
     }
 
     public byte[] encode(Event event) {
-        writeFields(
+        writeEvent(
                 event.roomReference(),
                 event.origin(),
                 event.sequence(),
@@ -87,7 +102,11 @@ public final class EventCodec {
         return event;
     }
 
-    private void writeFields(
+    private EventId hashScratch() {
+        return new EventId(Sha256.hash(scratch.getBuffer(), 0, scratch.size()));
+    }
+
+    private void writeEvent(
             EventId roomReference,
             ServerKey origin,
             int sequence,
@@ -95,62 +114,87 @@ public final class EventCodec {
             EventId[] parents,
             long timestamp,
             EventBody body) {
+        requireRule(sequence != 1 || previous.equals(EventId.ZERO), PREVIOUS_RULE);
+        EventId[] ids = Arrays.copyOf(parents, parents.length + 1);
+        ids[parents.length] = previous;
+        int[] references = new int[sequence > 1 ? ids.length : parents.length];
+        Arrays.setAll(references, index -> references.length - 1 - index);
+        writeFields(roomReference, origin, sequence, ids, references, timestamp, PackedBody.fromBody(body));
+    }
+
+    /** Validates an event, and leaves its encoding in {@link #scratch}. */
+    private void writeFields(
+            EventId roomReference,
+            ServerKey origin,
+            int sequence,
+            EventId[] ids,
+            int[] references,
+            long timestamp,
+            PackedBody body) {
+        int firstParent = sequence > 1 ? 1 : 0;
+        EventId previous = sequence > 1 ? ids[references[0]] : EventId.ZERO;
+        boolean root = roomReference.equals(EventId.ZERO);
+        requireRule(references.length - firstParent <= Event.MAX_PARENTS, "event has more than 64 parents");
+        requireRule(sequence >= 1, "sequence is below 1");
+        requireRule(sequence == 1 || !previous.equals(EventId.ZERO), PREVIOUS_RULE);
+        requireRule(root == (references.length == 0), "room ID must be absent exactly in an event without parents");
+        validateBody(root, body);
+        requireRule(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
+
+        scratch.clear();
+        body.writeContent(scratch);
+        Sha256.hashInto(contentHash, scratch.getBuffer(), 0, scratch.size());
+
         scratch.clear();
         scratch.writeByte(FORMAT_VERSION);
         roomReference.write(scratch);
         origin.write(scratch);
         scratch.writeVarint(sequence);
         previous.write(scratch);
-        scratch.writeVarint(parents.length);
-        for (EventId parent : parents) {
-            parent.write(scratch);
-        }
-        writeIdentifier(body.sender());
-        writeIdentifier(body.type());
+        writeParents(
+                ids, sorter.sortReferences(ids, references, firstParent), references.length - firstParent, previous);
+        writeIdentifier(body.sender().encoded());
+        writeIdentifier(body.hasDefaultType() ? DEFAULT_TYPE : body.type().getBytes(UTF_8));
         String stateKey = body.stateKey();
         scratch.writeBoolean(stateKey != null);
         if (stateKey != null) {
-            writeIdentifier(stateKey);
+            writeIdentifier(stateKey.getBytes(UTF_8));
         }
-        scratch.writeLong(timestamp).writeBytes(Sha256.hash(body.content(), 0, body.content().length));
+        scratch.writeLong(timestamp).writeBytes(contentHash);
     }
 
-    private void writeIdentifier(String text) {
-        int startSize = scratch.size();
-        // The length of the longest identifier takes two bytes.
-        requireRule(
-                scratch.writeString(text).size() - startSize <= Identifiers.MAX_BYTES + 2,
-                "sender, type or state key exceeds 255 bytes");
-    }
-
-    private static void validateLinks(EventId roomReference, int sequence, EventId previous, EventId[] parents) {
-        requireRule(sequence >= 1, "sequence is below 1");
-        requireRule((sequence == 1) == previous.equals(EventId.ZERO), "previous must be absent exactly at sequence 1");
-        requireRule(
-                roomReference.equals(EventId.ZERO) == (sequence == 1 && parents.length == 0),
-                "room ID must be absent exactly in an event without parents");
+    private void writeParents(EventId[] ids, int[] sortedReferences, int count, EventId previous) {
+        int offset = scratch.writeVarint(count).reserveBytes(count * EventId.BYTES);
+        byte[] buffer = scratch.getBuffer();
+        long previousWord = previous.getLeadingWord();
         EventId lastParent = EventId.ZERO;
-        for (EventId parent : parents) {
-            if (parent.getLeadingWord() == lastParent.getLeadingWord()
-                    || parent.getLeadingWord() == previous.getLeadingWord()) {
+        for (int index = 0; index < count; index++) {
+            EventId parent = ids[sortedReferences[index]];
+            if (parent.getLeadingWord() == lastParent.getLeadingWord() || parent.getLeadingWord() == previousWord) {
                 requireRule(
                         !parent.equals(lastParent) && !parent.equals(previous),
                         "event cites a parent twice or cites zero");
             }
+            parent.copyTo(buffer, offset + index * EventId.BYTES);
             lastParent = parent;
         }
     }
 
-    private static void validateBody(EventId roomReference, EventBody body) {
-        requireRule(body.content().length <= EventBody.MAX_CONTENT_BYTES, "content exceeds 65536 bytes");
+    private void writeIdentifier(byte[] encoded) {
+        requireRule(encoded.length <= Identifiers.MAX_BYTES, "sender, type or state key exceeds 255 bytes");
+        scratch.writeSizedBytes(encoded);
+    }
+
+    private static void validateBody(boolean root, PackedBody body) {
+        requireRule(body.getContentLength() <= EventBody.MAX_CONTENT_BYTES, "content exceeds 65536 bytes");
         if (body.isMerge()) {
             requireRule(
-                    body.type().isEmpty() && !body.isState() && body.content().length == 0,
+                    body.type().isEmpty() && !body.isState() && body.getContentLength() == 0,
                     "an event without a sender must have no type, state key or content");
         } else {
             requireRule(!body.type().isEmpty(), "type is empty");
         }
-        if (roomReference.equals(EventId.ZERO)) {
+        if (root) {
             requireRule(
                     body.type().equals(EventTypes.CREATE) && "".equals(body.stateKey()),
                     "an event without parents must be m.room.create with an empty state key");

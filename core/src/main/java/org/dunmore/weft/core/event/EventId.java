@@ -74,6 +74,10 @@ public final class EventId implements Comparable<EventId> {
         writer.writeBytes(bytes, 0, BYTES);
     }
 
+    void copyTo(byte[] buffer, int offset) {
+        System.arraycopy(bytes, 0, buffer, offset, BYTES);
+    }
+
     public byte[] toBytes() {
         return bytes.clone();
     }

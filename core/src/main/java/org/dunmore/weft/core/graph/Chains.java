@@ -102,7 +102,7 @@ public final class Chains {
     }
 
     /** Returns the branch that {@code row} extends or starts, and stores what a replay of the rows cannot derive. */
-    Branch assignBranch(NewRow row, int position, int appendedCount, EventLog log) {
+    Branch assignBranch(NewRow row, int[] parentPositions, int position, int appendedCount, EventLog log) {
         ServerCertificate certificate = row.certificate();
         Origin origin = originsByKey.get(certificate.key());
         if (origin == null) {
@@ -111,8 +111,8 @@ public final class Chains {
             certificate.writeTrusted(value);
             store.put(Table.ORIGINS.createKey(roomNumber, origin.index), value.toByteArray());
         }
-        int sequence = row.event().sequence();
-        Branch branch = findBranch(origin, sequence, row.parentPositions(), position, log);
+        int sequence = row.entry().sequence();
+        Branch branch = findBranch(origin, sequence, parentPositions, position, log);
         int window = appendedCount >= BULK_SAMPLE_WINDOW / 2 ? BULK_SAMPLE_WINDOW : SAMPLE_WINDOW;
         // The windows are powers of two, so two positions are in one window if only lower bits differ.
         if ((branch.headPosition ^ position) >= window) {

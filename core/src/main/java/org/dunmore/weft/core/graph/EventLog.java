@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 
@@ -82,17 +83,19 @@ final class EventLog {
         }
     }
 
-    byte[] getLargeContent(int position) {
+    byte[] getLargeText(int position) {
         return requireNonNull(store.get(Table.LARGE_CONTENT.createKey(roomNumber, position)));
     }
 
-    void appendRow(NewRow row, Branch branch, boolean cutPoint) {
-        byte[] content = row.event().body().content();
-        if (content.length > RowWriter.MAX_INLINE_CONTENT_BYTES) {
-            store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), content);
+    void appendRow(NewRow row, int[] parentPositions, Branch branch, boolean cutPoint) {
+        PackedBody body = row.entry().packedBody();
+        if (body.textLength() > RowWriter.MAX_INLINE_TEXT_BYTES) {
+            ByteWriter text = new ByteWriter(body.textLength());
+            body.writeText(text);
+            store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), text.getBuffer());
         }
-        tail.appendRow(caches.rowWriter().encodeRow(row, length++, branch, cutPoint));
-        if (row.signature() != null) {
+        tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint));
+        if (row.entry().signature() != null) {
             retainRow(length - 1);
         }
         if (tail.rowCount == Segment.ROW_COUNT) {

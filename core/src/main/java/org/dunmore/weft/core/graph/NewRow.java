@@ -1,19 +1,18 @@
 package org.dunmore.weft.core.graph;
 
 import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.core.event.Event;
-import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.core.event.EventId;
 
 /**
  * A verified event and what this server derived for it, ready for the log.
  *
- * @param parentPositions as in {@link StoredEvent#getParentPositions()}
+ * @param positions the position of each event that {@code entry} cites, by its reference
  */
 record NewRow(
-        Event event,
+        EventId id,
+        Pack.Entry entry,
+        int[] positions,
         ServerCertificate certificate,
-        byte @Nullable [] signature,
-        int[] parentPositions,
         boolean accepted,
         int frontierBefore,
         int frontierAfter) {}

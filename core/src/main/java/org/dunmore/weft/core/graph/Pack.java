@@ -15,6 +15,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.PackedBody;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,21 +43,35 @@ public record Pack(List<EventId> externalIds, List<Entry> entries, List<byte[]> 
             int sequence,
             int[] references,
             long timestamp,
-            EventBody body,
+            PackedBody packedBody,
             byte @Nullable [] signature) {
+        public Entry(
+                ServerKey origin,
+                int sequence,
+                int[] references,
+                long timestamp,
+                EventBody body,
+                byte @Nullable [] signature) {
+            this(origin, sequence, references, timestamp, PackedBody.fromBody(body), signature);
+        }
+
+        public EventBody body() {
+            return packedBody.toBody();
+        }
+
         public int getWeight() {
-            return computeWeight(sequence, references.length, body);
+            return computeWeight(sequence, references.length, packedBody);
         }
 
         /** Returns an upper bound on the bytes that an event adds to an uncompressed pack. */
-        static int computeWeight(int sequence, int referenceCount, EventBody body) {
+        static int computeWeight(int sequence, int referenceCount, PackedBody body) {
             String stateKey = body.stateKey();
             return 160
                     + (sequence == 1 ? ServerCertificate.MAX_BYTES : 0)
                     + 36 * referenceCount
-                    + body.sender().length()
+                    + body.sender().userId().length()
                     + 3 * (body.type().length() + (stateKey == null ? 0 : stateKey.length()))
-                    + body.content().length;
+                    + body.getContentLength();
         }
     }
 

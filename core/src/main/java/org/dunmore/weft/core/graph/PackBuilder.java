@@ -13,8 +13,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.PackedBody;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one pack from a range of a room's log, leaving out the events that the receiver holds. */
@@ -34,7 +34,7 @@ public final class PackBuilder {
 
     private final Room room;
     private final List<StoredEvent> events = new ArrayList<>();
-    private final List<EventBody> bodies = new ArrayList<>();
+    private final List<PackedBody> bodies = new ArrayList<>();
     private final List<int[]> parentPositions = new ArrayList<>();
 
     /** The origin of each selected event that no other cites, by position. Empty unless an origin has forked. */
@@ -85,11 +85,11 @@ public final class PackBuilder {
                 skippedCount++;
             } else {
                 events.add(event);
-                bodies.add(event.getBody());
+                bodies.add(event.getPackedBody());
                 parentPositions.add(event.getParentPositions());
                 weight += Pack.Entry.computeWeight(
                         event.getSequence(), parentPositions.getLast().length, bodies.getLast());
-                contentBytes += bodies.getLast().content().length;
+                contentBytes += bodies.getLast().getContentLength();
                 skippedCount = 0;
                 if (forked) {
                     recordTip(event);

@@ -3,9 +3,10 @@ package org.dunmore.weft.core.graph;
 import java.util.Arrays;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
@@ -119,18 +120,24 @@ public final class Room {
 
     /** Rebuilds the hashed form of a stored event, with the ID computed anew. */
     public Event rebuildEvent(StoredEvent event) {
-        int firstParent = event.getSequence() > 1 ? 1 : 0;
         EventId[] cited = Arrays.stream(event.getParentPositions())
                 .mapToObj(position -> getEvent(position).getId())
                 .toArray(EventId[]::new);
+        ServerKey origin = getOrigin(event).getCertificate().key();
+        return createEvent(origin, event.getSequence(), cited, event.getTimestamp(), event.getBody());
+    }
+
+    /** Creates an event of this room. If {@code sequence} is above 1, the first of {@code cited} is {@code previous}. */
+    Event createEvent(ServerKey origin, int sequence, EventId[] cited, long timestamp, EventBody body) {
+        int firstParent = sequence > 1 ? 1 : 0;
         return registry.codec.createEvent(
-                event.getPosition() == 0 ? EventId.ZERO : id.createEventId(),
-                getOrigin(event).getCertificate().key(),
-                event.getSequence(),
+                cited.length == 0 ? EventId.ZERO : id.createEventId(),
+                origin,
+                sequence,
                 firstParent == 1 ? cited[0] : EventId.ZERO,
                 Arrays.copyOfRange(cited, firstParent, cited.length),
-                event.getTimestamp(),
-                event.getBody());
+                timestamp,
+                body);
     }
 
     /** Returns the state frontier of all stored events. Frontier IDs are stable across restarts. */
@@ -171,21 +178,6 @@ public final class Room {
         return stateGraph;
     }
 
-    /** Derives the verdict and frontiers of an event that will be stored at {@code position}. */
-    NewRow authorizeEvent(
-            Event event,
-            ServerCertificate certificate,
-            byte @Nullable [] signature,
-            int[] parentPositions,
-            int frontierBefore,
-            int position) {
-        boolean accepted = event.body().isMerge() || stateGraph.findViolation(frontierBefore, event) == null;
-        int frontierAfter = accepted && event.body().isState()
-                ? stateGraph.addStateEvent(frontierBefore, event, position)
-                : frontierBefore;
-        return new NewRow(event, certificate, signature, parentPositions, accepted, frontierBefore, frontierAfter);
-    }
-
     /** Appends rows whose own signatures cover all of them. */
     LogRange appendRows(List<NewRow> rows) {
         int startPosition = getLength();
@@ -197,7 +189,7 @@ public final class Room {
         for (NewRow row : rows) {
             range.addRow(
                     appendRow(row, rows.size(), getLength() + 1 == endPosition).index,
-                    row.event().sequence());
+                    row.entry().sequence());
         }
         updateCurrentFrontier();
         registry.notifyAppended(this, startPosition, rows);
@@ -206,11 +198,11 @@ public final class Room {
 
     private Branch appendRow(NewRow row, int appendedCount, boolean cutPoint) {
         int position = getLength();
-        Event event = row.event();
-        Branch branch = chains.assignBranch(row, position, appendedCount, log);
-        log.appendRow(row, branch, cutPoint);
-        chains.extendBranch(branch, event.id(), event.sequence(), row.parentPositions(), position);
-        idIndex.addEvent(event.id(), position);
+        int[] parentPositions = registry.caches.rowWriter().listParentPositions(row);
+        Branch branch = chains.assignBranch(row, parentPositions, position, appendedCount, log);
+        log.appendRow(row, parentPositions, branch, cutPoint);
+        chains.extendBranch(branch, row.id(), row.entry().sequence(), parentPositions, position);
+        idIndex.addEvent(row.id(), position);
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();
         }

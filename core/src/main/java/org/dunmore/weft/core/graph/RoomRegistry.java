@@ -177,7 +177,7 @@ public final class RoomRegistry {
         int position = startPosition;
         for (NewRow row : rows) {
             BiConsumer<Room, StoredEvent> listener =
-                    typeListeners.get(row.event().body().type());
+                    typeListeners.get(row.entry().packedBody().type());
             if (listener != null && row.accepted()) {
                 listener.accept(room, room.getEvent(position));
             }
@@ -222,18 +222,14 @@ public final class RoomRegistry {
 
     private Event createOwnEvent(Room room, int[] parentPositions, EventBody body) {
         Branch ownBranch = findOwnBranch(room);
-        int firstParent = ownBranch == null ? 0 : 1;
-        EventId[] parents = new EventId[parentPositions.length - firstParent];
+        EventId[] cited = new EventId[parentPositions.length];
         Arrays.setAll(
-                parents, i -> room.getEvent(parentPositions[firstParent + i]).getId());
-        return codec.createEvent(
-                room.getId().createEventId(),
-                identity.certificate().key(),
-                ownBranch == null ? 1 : ownBranch.headSequence + 1,
-                ownBranch == null ? EventId.ZERO : ownBranch.headId,
-                parents,
-                selectTimestamp(room, body),
-                body);
+                cited,
+                i -> i == 0 && ownBranch != null
+                        ? ownBranch.headId
+                        : room.getEvent(parentPositions[i]).getId());
+        int sequence = ownBranch == null ? 1 : ownBranch.headSequence + 1;
+        return room.createEvent(identity.certificate().key(), sequence, cited, selectTimestamp(room, body), body);
     }
 
     /** Resolution orders state events by timestamp, so one must be later than the event that it replaces. */
@@ -246,11 +242,18 @@ public final class RoomRegistry {
                 : Math.clamp(replaced.getTimestamp() + 1, now, now + MAX_TIMESTAMP_ADVANCE_MILLIS);
     }
 
+    /** Appends a merge event, or an event that the state of {@code frontier} authorizes. */
     private StoredEvent appendOwnEvent(Room room, Event event, int[] parentPositions, int frontier) {
         int position = room.getLength();
         byte[] signature = identity.signingKey().sign(EventCodec.getSignedBytes(event.id()));
+        int[] references = new int[parentPositions.length];
+        Arrays.setAll(references, index -> index);
+        Pack.Entry entry = new Pack.Entry(
+                event.origin(), event.sequence(), references, event.timestamp(), event.body(), signature);
+        int frontierAfter =
+                event.body().isState() ? room.getStateGraph().addStateEvent(frontier, event, position) : frontier;
         room.appendRows(List.of(
-                room.authorizeEvent(event, identity.certificate(), signature, parentPositions, frontier, position)));
+                new NewRow(event.id(), entry, parentPositions, identity.certificate(), true, frontier, frontierAfter)));
         StoredEvent stored = room.getEvent(position);
         room.authoredBranch = room.getChains().getBranch(stored.getBranchIndex());
         return stored;

@@ -1,25 +1,40 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Event;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.PackedBody;
 
 /** Encodes the rows that {@link StoredEvent} decodes. */
 final class RowWriter {
-    /** Longer content is stored under its own key, which bounds a segment at about 800 KiB. */
-    static final int MAX_INLINE_CONTENT_BYTES = 2048;
+    /** A longer text is stored under its own key, which bounds a segment at about 800 KiB. */
+    static final int MAX_INLINE_TEXT_BYTES = 2048;
 
     private final ByteWriter row = new ByteWriter(512);
     private final ByteWriter links = new ByteWriter();
 
+    /** One array of each length, because an array for each row would be a quarter of what an import allocates. */
+    private final int[][] positionBuffers =
+            IntStream.rangeClosed(0, Event.MAX_PARENTS + 1).mapToObj(int[]::new).toArray(int[][]::new);
+
+    /** Returns what {@link StoredEvent#getParentPositions()} will, in a buffer that the next call overwrites. */
+    int[] listParentPositions(NewRow newRow) {
+        int[] references = newRow.entry().references();
+        int[] positions = newRow.positions();
+        int[] parentPositions = positionBuffers[references.length];
+        for (int index = 0; index < references.length; index++) {
+            parentPositions[index] = positions[references[index]];
+        }
+        return parentPositions;
+    }
+
     /** Returns a buffer that holds the row until the next call. */
-    ByteWriter encodeRow(NewRow newRow, int position, Branch branch, boolean cutPoint) {
-        Event event = newRow.event();
-        EventBody body = event.body();
-        byte[] signature = newRow.signature();
-        boolean large = body.content().length > MAX_INLINE_CONTENT_BYTES;
-        boolean message = body.type().equals(EventTypes.MESSAGE);
+    ByteWriter encodeRow(NewRow newRow, int[] parentPositions, int position, Branch branch, boolean cutPoint) {
+        Pack.Entry entry = newRow.entry();
+        PackedBody body = entry.packedBody();
+        byte[] signature = entry.signature();
+        boolean large = body.textLength() > MAX_INLINE_TEXT_BYTES;
+        boolean message = body.hasDefaultType();
         row.clear();
         row.writeByte((newRow.accepted() ? StoredEvent.ACCEPTED : 0)
                 | (cutPoint ? StoredEvent.CUT_POINT : 0)
@@ -28,19 +43,19 @@ final class RowWriter {
                 | (signature != null ? StoredEvent.SIGNED : 0)
                 | (message ? StoredEvent.MESSAGE_TYPE : 0)
                 | (large ? StoredEvent.LARGE_CONTENT : 0));
-        event.id().write(row);
-        row.writeInt(branch.index).writeInt(event.sequence());
-        row.writeInt(newRow.frontierAfter()).writeInt(newRow.frontierBefore()).writeLong(event.timestamp());
+        newRow.id().write(row);
+        row.writeInt(branch.index).writeInt(entry.sequence());
+        row.writeInt(newRow.frontierAfter()).writeInt(newRow.frontierBefore()).writeLong(entry.timestamp());
 
         links.clear();
-        links.writeVarint(branch.origin.index).writeVarint(newRow.parentPositions().length);
-        links.writeDistances(position, newRow.parentPositions());
+        links.writeVarint(branch.origin.index).writeVarint(parentPositions.length);
+        links.writeDistances(position, parentPositions);
         row.writeVarint(links.size()).writeBytes(links.getBuffer(), 0, links.size());
 
         if (signature != null) {
             row.writeBytes(signature);
         }
-        row.writeString(body.sender());
+        row.writeSizedBytes(body.sender().encoded());
         if (!message) {
             row.writeString(body.type());
         }
@@ -48,6 +63,10 @@ final class RowWriter {
         if (stateKey != null) {
             row.writeString(stateKey);
         }
-        return large ? row : row.writeSizedBytes(body.content());
+        row.writeByte(body.form().getNumber()).writeVarint(body.textLength());
+        if (!large) {
+            body.writeText(row);
+        }
+        return row;
     }
 }

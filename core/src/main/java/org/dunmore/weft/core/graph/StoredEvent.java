@@ -1,10 +1,15 @@
 package org.dunmore.weft.core.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.event.Sender;
 import org.jspecify.annotations.Nullable;
 
 /** A view of one row of a room's log, decoded on demand. It retains a whole segment, so do not keep it for long. */
@@ -111,12 +116,20 @@ public final class StoredEvent {
     }
 
     public EventBody getBody() {
+        return getPackedBody().toBody();
+    }
+
+    PackedBody getPackedBody() {
         ByteReader reader = skipToBody();
-        String sender = reader.readTrustedString();
+        byte[] sender = reader.readBytes(reader.readVarint());
         String type = hasFlag(MESSAGE_TYPE) ? EventTypes.MESSAGE : reader.readTrustedString();
         String stateKey = isState() ? reader.readTrustedString() : null;
-        byte[] content = hasFlag(LARGE_CONTENT) ? log.getLargeContent(position) : reader.readBytes(reader.readVarint());
-        return new EventBody(sender, type, stateKey, content);
+        ContentForm form = ContentForm.fromNumber(reader.readByte());
+        int textLength = reader.readVarint();
+        byte[] buffer = hasFlag(LARGE_CONTENT) ? log.getLargeText(position) : data;
+        int textOffset = hasFlag(LARGE_CONTENT) ? 0 : reader.getOffset();
+        return new PackedBody(
+                new Sender(new String(sender, UTF_8), sender), type, stateKey, form, buffer, textOffset, textLength);
     }
 
     private ByteReader skipToBody() {

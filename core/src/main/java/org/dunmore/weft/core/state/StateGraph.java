@@ -14,7 +14,6 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.Event;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -87,11 +86,12 @@ public final class StateGraph {
 
     /** Returns null if {@code event}, which is not a merge event, is authorized, and otherwise the broken rule. */
     public @Nullable String findViolation(int frontierBefore, Event event) {
+        if (!event.body().isState()) {
+            return findMessageViolation(
+                    frontierBefore, event.body().sender(), event.body().type());
+        }
         if (frontierBefore == EMPTY_FRONTIER && !event.isRoot()) {
             return NO_CREATE_EVENT;
-        }
-        if (!event.body().isState()) {
-            return findMessageViolation(frontierBefore, event.body());
         }
         int keyCount = keys.size();
         String violation = findStateViolation(frontierBefore, event);
@@ -213,21 +213,25 @@ public final class StateGraph {
                 graph.getPowerLevels(graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE)));
     }
 
-    private @Nullable String findMessageViolation(int frontier, EventBody body) {
-        StateKey sender = keys.findUser(body.sender());
+    /** Like {@link #findViolation}, for an event without a state key. */
+    public @Nullable String findMessageViolation(int frontier, String senderId, String type) {
+        if (frontier == EMPTY_FRONTIER) {
+            return NO_CREATE_EVENT;
+        }
+        StateKey sender = keys.findUser(senderId);
         StateEvent memberEvent = sender == null ? null : states.getEvent(frontier, sender.index());
-        String violation = AuthRules.findMessageViolation(body.type(), StateEvent.getMembershipOrNone(memberEvent));
+        String violation = AuthRules.findMessageViolation(type, StateEvent.getMembershipOrNone(memberEvent));
         if (violation != null) {
             return violation;
         }
         requireNonNull(sender);
-        if (!committedRestrictions.restrictsMessage(sender, body.type())
-                && !uncommittedRestrictions.restrictsMessage(sender, body.type())) {
+        if (!committedRestrictions.restrictsMessage(sender, type)
+                && !uncommittedRestrictions.restrictsMessage(sender, type)) {
             return null;
         }
         StateEvent levelsEvent = states.getEvent(frontier, StateKeyTable.POWER_LEVELS_INDEX);
         PowerLevels levels = graph.getPowerLevels(levelsEvent == null ? AuthGraph.NONE : levelsEvent.index);
-        return AuthRules.findLevelViolation(levels, sender, body.type(), false);
+        return AuthRules.findLevelViolation(levels, sender, type, false);
     }
 
     private @Nullable String findStateViolation(int frontier, Event event) {

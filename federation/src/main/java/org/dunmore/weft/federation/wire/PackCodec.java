@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,14 +9,18 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.codec.Utf8;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.event.Sender;
 import org.dunmore.weft.core.graph.Pack;
 
 /** The columnar encoding of a {@link Pack} (docs/protocol.md). */
@@ -28,14 +30,6 @@ public final class PackCodec {
 
     private static final Compression COMPRESSION = new Compression(3, 192);
     private static final Compression DENSE_COMPRESSION = new Compression(7, 192);
-
-    // Content forms 1 and 2 leave out the JSON around the text of a plain message.
-    private static final byte[][] CONTENT_PREFIXES = {
-        new byte[0], "{\"msgtype\":\"m.text\",\"body\":\"".getBytes(UTF_8), "{\"body\":\"".getBytes(UTF_8)
-    };
-    private static final byte[][] CONTENT_SUFFIXES = {
-        new byte[0], "\"}".getBytes(UTF_8), "\",\"msgtype\":\"m.text\"}".getBytes(UTF_8)
-    };
 
     // Bits of an entry's flags. The content form is in the two lowest bits.
     private static final int FORM_MASK = 3;
@@ -107,7 +101,7 @@ public final class PackCodec {
         }
     }
 
-    private record Author(OriginState origin, String sender, int index) {}
+    private record Author(OriginState origin, Sender sender, int index) {}
 
     private static final class Encoder {
         private final Pack pack;
@@ -140,10 +134,12 @@ public final class PackCodec {
         }
 
         private void encodeEntry(Pack.Entry entry, int reference) {
-            EventBody body = entry.body();
+            PackedBody body = entry.packedBody();
             OriginState origin = encodeAuthor(entry.origin(), body.sender());
-            int flags = encodeContent(body.content()) | encodeLinks(entry, origin, reference);
-            if (!body.type().equals(EventTypes.MESSAGE)) {
+            int flags = body.form().getNumber() | encodeLinks(entry, origin, reference);
+            columns[LENGTHS].writeVarint(body.textLength());
+            body.writeText(columns[CONTENTS]);
+            if (!body.hasDefaultType()) {
                 flags |= HAS_TYPE;
                 columns[STRINGS].writeString(body.type());
             }
@@ -162,8 +158,8 @@ public final class PackCodec {
             lastTimestamp = entry.timestamp();
         }
 
-        private OriginState encodeAuthor(ServerKey key, String sender) {
-            Author author = latestAuthors.get(sender);
+        private OriginState encodeAuthor(ServerKey key, Sender sender) {
+            Author author = latestAuthors.get(sender.userId());
             if (author != null && author.origin.key.equals(key)) {
                 columns[AUTHORS].writeVarint(author.index + 1);
                 return author.origin;
@@ -176,8 +172,8 @@ public final class PackCodec {
                 origins.put(key, origin);
                 key.write(columns[BINARY]);
             }
-            columns[STRINGS].writeString(sender);
-            latestAuthors.put(sender, new Author(origin, sender, authorCount++));
+            columns[STRINGS].writeSizedBytes(sender.encoded());
+            latestAuthors.put(sender.userId(), new Author(origin, sender, authorCount++));
             return origin;
         }
 
@@ -208,25 +204,6 @@ public final class PackCodec {
                 links.writeVarint(sorted[i] - (i == 0 ? 0 : sorted[i - 1]) - 1);
             }
             return implicit ? 0 : HAS_SEQUENCE;
-        }
-
-        private int encodeContent(byte[] content) {
-            int form = CONTENT_PREFIXES.length - 1;
-            while (!matchesForm(content, form)) {
-                form--;
-            }
-            int length = content.length - CONTENT_PREFIXES[form].length - CONTENT_SUFFIXES[form].length;
-            columns[LENGTHS].writeVarint(length);
-            columns[CONTENTS].writeBytes(content, CONTENT_PREFIXES[form].length, length);
-            return form;
-        }
-
-        private static boolean matchesForm(byte[] content, int form) {
-            byte[] prefix = CONTENT_PREFIXES[form];
-            byte[] suffix = CONTENT_SUFFIXES[form];
-            return content.length >= prefix.length + suffix.length
-                    && Arrays.equals(content, 0, prefix.length, prefix, 0, prefix.length)
-                    && Arrays.equals(content, content.length - suffix.length, content.length, suffix, 0, suffix.length);
         }
     }
 
@@ -294,7 +271,11 @@ public final class PackCodec {
             String stateKey = (flags & HAS_STATE_KEY) != 0 ? readIdentifier("state key length") : null;
             byte[] signature = (flags & HAS_SIGNATURE) != 0 ? columns[BINARY].readBytes(Ed25519.SIGNATURE_BYTES) : null;
             lastTimestamp += columns[TIMESTAMPS].readSignedVarlong();
-            EventBody body = new EventBody(author.sender, type, stateKey, decodeContent(flags & FORM_MASK));
+            ContentForm form = ContentForm.fromNumber(flags & FORM_MASK);
+            ByteReader contents = columns[CONTENTS];
+            int length = columns[LENGTHS].readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
+            PackedBody body = new PackedBody(
+                    author.sender, type, stateKey, form, contents.getBuffer(), contents.skip(length), length);
             return new Pack.Entry(origin.key, sequence, references, lastTimestamp, body, signature);
         }
 
@@ -308,7 +289,8 @@ public final class PackCodec {
                 origins.add(new OriginState(ServerKey.read(columns[BINARY]), origins.size()));
             }
             OriginState origin = originNumber == 0 ? origins.getLast() : origins.get(originNumber - 1);
-            authors.add(new Author(origin, readIdentifier("sender length"), authors.size()));
+            byte[] sender = columns[STRINGS].readSizedBytes(Identifiers.MAX_BYTES, "sender length");
+            authors.add(new Author(origin, new Sender(Utf8.decodeField(sender, "sender"), sender), authors.size()));
             return authors.getLast();
         }
 
@@ -318,26 +300,8 @@ public final class PackCodec {
             if (firstParent == 1) {
                 references[0] = previous;
             }
-            int parent = reference;
-            for (int i = firstParent; i < references.length; i++) {
-                parent -= 1 + columns[LINKS].readVarint(parent - 1, "parent distance");
-                references[i] = parent;
-            }
+            columns[LINKS].readDescending(reference, references, firstParent, "parent distance");
             return references;
-        }
-
-        private byte[] decodeContent(int form) {
-            if (form >= CONTENT_PREFIXES.length) {
-                throw new MalformedDataException("unknown content form " + form);
-            }
-            byte[] prefix = CONTENT_PREFIXES[form];
-            byte[] suffix = CONTENT_SUFFIXES[form];
-            int length = columns[LENGTHS].readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
-            int offset = columns[CONTENTS].skip(length);
-            byte[] content = Arrays.copyOf(prefix, prefix.length + length + suffix.length);
-            System.arraycopy(columns[CONTENTS].getBuffer(), offset, content, prefix.length, length);
-            System.arraycopy(suffix, 0, content, prefix.length + length, suffix.length);
-            return content;
         }
 
         private String readIdentifier(String fieldName) {

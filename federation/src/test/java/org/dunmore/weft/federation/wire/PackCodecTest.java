@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.github.luben.zstd.Zstd;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.graph.Pack;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +31,7 @@ class PackCodecTest {
             Pack pack = WireSamples.drawPack(random, 1 + random.nextInt(60));
             assertThat(PackCodec.decode(PackCodec.encode(pack)))
                     .usingRecursiveComparison()
+                    .withEqualsForType(PackCodecTest::haveEqualBodies, PackedBody.class)
                     .isEqualTo(pack);
         }
     }
@@ -81,6 +85,13 @@ class PackCodecTest {
                 decodedReferencesPointBackward(WireSamples.mutateBytes(encoded, random));
             }
         }
+    }
+
+    private static boolean haveEqualBodies(PackedBody first, PackedBody second) {
+        return first.sender().userId().equals(second.sender().userId())
+                && first.type().equals(second.type())
+                && Objects.equals(first.stateKey(), second.stateKey())
+                && Arrays.equals(first.toBody().content(), second.toBody().content());
     }
 
     @FuzzTest(maxDuration = "1m")

@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.benchmark;
 
-import org.dunmore.weft.core.store.KeyValueStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -28,6 +27,7 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Traffic;

@@ -1,14 +1,8 @@
 package org.dunmore.weft.lab.benchmark;
 
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.server.storage.DataDirectories;
-import org.dunmore.weft.server.storage.Database;
-import org.dunmore.weft.server.storage.GroupCommitter;
-import org.dunmore.weft.server.transport.Sockets;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -16,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
@@ -24,7 +19,12 @@ import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.PackCodec;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.GroupCommitter;
+import org.dunmore.weft.server.transport.Sockets;
 
 /**
  * Measures the size of a gap and the CPU time to import and to serve it, without sockets (docs/performance.md).
@@ -86,7 +86,11 @@ public final class IngestBenchmark {
                         })
                         .syncUninterruptibly();
             }
-            eventLoop.submit(committer::awaitDurable).syncUninterruptibly().getNow().join();
+            eventLoop
+                    .submit(committer::awaitDurable)
+                    .syncUninterruptibly()
+                    .getNow()
+                    .join();
             long importedNanos = getCpuNanos();
             eventLoop.submit(() -> encodePacks(room, false)).syncUninterruptibly();
             System.out.printf(
@@ -118,7 +122,7 @@ public final class IngestBenchmark {
                     entry.sequence(),
                     entry.references(),
                     entry.timestamp(),
-                    entry.body(),
+                    entry.packedBody(),
                     events.get(entries.size()).getSignature()));
         }
         return new Pack(pack.externalIds(), entries, pack.certificates());

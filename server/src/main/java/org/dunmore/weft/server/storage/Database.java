@@ -33,10 +33,7 @@ import org.rocksdb.WriteOptions;
 public final class Database implements AutoCloseable {
     public static final String CHECKPOINT_PREFIX = "checkpoint-";
 
-    private static final int FORMAT_VERSION = 2;
-
-    /** Version 2 only added a row flag and tables, so opening such a directory changes just its version. */
-    private static final int UPGRADABLE_FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 3;
 
     // Native memory is at most MEMTABLE_BYTES x MAX_MEMTABLE_COUNT + BLOCK_CACHE_BYTES, plus indexes and filters.
     private static final int MEMTABLE_BYTES = 4 << 20;
@@ -240,7 +237,7 @@ public final class Database implements AutoCloseable {
     private void checkFormatVersion() {
         byte[] key = Table.FORMAT_VERSION.createKey();
         byte[] stored = get(key);
-        if (stored == null || new ByteReader(stored).readInt() == UPGRADABLE_FORMAT_VERSION) {
+        if (stored == null) {
             writeBatch(
                     List.of(new Write(
                             key, new ByteWriter().writeInt(FORMAT_VERSION).toByteArray())),

@@ -122,17 +122,6 @@ class StorageTest {
     }
 
     @Test
-    void upgradesFormatVersionOne() {
-        byte[] key = Table.FORMAT_VERSION.createKey();
-        try (Database database = new Database(directory)) {
-            database.writeBatch(List.of(new Write(key, new byte[] {0, 0, 0, 1})), true);
-        }
-        try (Database database = new Database(directory)) {
-            assertThat(database.get(key)).containsExactly(0, 0, 0, 2);
-        }
-    }
-
-    @Test
     void refusesAnotherFormatVersion() {
         try (Database database = new Database(directory)) {
             database.writeBatch(List.of(new Write(Table.FORMAT_VERSION.createKey(), new byte[] {0, 0, 0, 99})), true);

@@ -1,0 +1,58 @@
+package org.dunmore.weft.core.event;
+
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link EventBody} as packs and rows hold it, which an import or a pack's builder passes on without a copy.
+ *
+ * @param buffer holds the content's text, which is what {@code form} leaves, among that of other events
+ */
+public record PackedBody(
+        Sender sender,
+        String type,
+        @Nullable String stateKey,
+        ContentForm form,
+        byte[] buffer,
+        int textOffset,
+        int textLength) {
+    public static PackedBody fromBody(EventBody body) {
+        byte[] content = body.content();
+        ContentForm form = ContentForm.findShortest(content);
+        int textLength = content.length - form.prefix.length - form.suffix.length;
+        return new PackedBody(
+                new Sender(body.sender()), body.type(), body.stateKey(), form, content, form.prefix.length, textLength);
+    }
+
+    public EventBody toBody() {
+        ByteWriter content = new ByteWriter(getContentLength());
+        writeContent(content);
+        return new EventBody(sender.userId(), type, stateKey, content.getBuffer());
+    }
+
+    public boolean isMerge() {
+        return sender.encoded().length == 0;
+    }
+
+    public boolean isState() {
+        return stateKey != null;
+    }
+
+    /** Returns whether the type is {@link EventTypes#MESSAGE}, which packs and rows leave out. */
+    public boolean hasDefaultType() {
+        return type.equals(EventTypes.MESSAGE);
+    }
+
+    public int getContentLength() {
+        return form.prefix.length + textLength + form.suffix.length;
+    }
+
+    public void writeText(ByteWriter writer) {
+        writer.writeBytes(buffer, textOffset, textLength);
+    }
+
+    void writeContent(ByteWriter writer) {
+        writeText(writer.writeBytes(form.prefix));
+        writer.writeBytes(form.suffix);
+    }
+}
