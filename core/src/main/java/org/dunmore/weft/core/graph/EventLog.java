@@ -13,14 +13,19 @@ import org.dunmore.weft.core.store.Table;
 /**
  * The rows of one room by position. Only the last segment and a shared cache are in the heap.
  *
- * <p>A full segment is one compressed value. Until then each append stores its rows under the index of the first of them
+ * <p>A full segment is one value. Until then each append stores its rows under the index of the first of them
  * in the segment. The next segment overwrites those keys, so they need no deletion and rarely outlive the memtable.
  */
 final class EventLog {
     private static final Compression COMPRESSION = new Compression(1, 4096);
 
+    /** Compressing rows whose texts are in a block would cost more than writing the 45 bytes of each that it saves. */
+    private static final Compression NO_COMPRESSION = new Compression(1, Integer.MAX_VALUE);
+
     /** A room that grows slowly starts each segment this small, because a server has hundreds of such rooms. */
     private static final int INITIAL_TAIL_BYTES = 256;
+
+    final TextStore texts;
 
     private final KeyValueStore store;
     private final int roomNumber;
@@ -34,6 +39,7 @@ final class EventLog {
         this.store = store;
         this.roomNumber = roomNumber;
         this.caches = caches;
+        texts = new TextStore(store, roomNumber, caches);
         Integer lastSegmentStart = store.findLast(
                 Table.SEGMENTS.createKey(roomNumber),
                 Table.SEGMENTS.createKey(roomNumber + 1),
@@ -83,23 +89,17 @@ final class EventLog {
         }
     }
 
-    byte[] getLargeText(int position) {
-        return requireNonNull(store.get(Table.LARGE_CONTENT.createKey(roomNumber, position)));
-    }
-
     void appendRow(NewRow row, int[] parentPositions, Branch branch, boolean cutPoint) {
         PackedBody body = row.entry().packedBody();
-        if (body.textLength() > RowWriter.MAX_INLINE_TEXT_BYTES) {
-            ByteWriter text = new ByteWriter(body.textLength());
-            body.writeText(text);
-            store.put(Table.LARGE_CONTENT.createKey(roomNumber, length), text.getBuffer());
+        if (body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES) {
+            texts.storeLongText(length, body);
         }
         tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint));
         if (row.entry().signature() != null) {
             retainRow(length - 1);
         }
         if (tail.rowCount == Segment.ROW_COUNT) {
-            sealTail(cutPoint);
+            sealTail(row.blockPosition() == NewRow.NO_BLOCK ? COMPRESSION : NO_COMPRESSION, cutPoint);
         } else if (cutPoint) {
             flushTail();
         }
@@ -114,10 +114,10 @@ final class EventLog {
         flushedTailBytes = tail.data.size();
     }
 
-    private void sealTail(boolean endOfAppend) {
+    private void sealTail(Compression compression, boolean endOfAppend) {
         ByteWriter value = caches.blockBuffer();
         value.clear();
-        COMPRESSION.writeBlock(tail.data.getBuffer(), 0, tail.data.size(), value);
+        compression.writeBlock(tail.data.getBuffer(), 0, tail.data.size(), value);
         store.put(Table.SEGMENTS.createKey(roomNumber, length - Segment.ROW_COUNT), value.toByteArray());
         caches.segments().addSealed(roomNumber, length - Segment.ROW_COUNT, tail);
         tail = new Segment(endOfAppend ? INITIAL_TAIL_BYTES : tail.data.size() + tail.data.size() / 8);

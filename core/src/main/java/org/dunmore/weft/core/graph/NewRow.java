@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.EventId;
  * A verified event and what this server derived for it, ready for the log.
  *
  * @param positions the position of each event that {@code entry} cites, by its reference
+ * @param blockPosition the position of the {@link TextStore} block that holds the text too, or {@link #NO_BLOCK}
  */
 record NewRow(
         EventId id,
@@ -15,4 +16,7 @@ record NewRow(
         ServerCertificate certificate,
         boolean accepted,
         int frontierBefore,
-        int frontierAfter) {}
+        int frontierAfter,
+        int blockPosition) {
+    static final int NO_BLOCK = -1;
+}

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  * index into that list; a higher one counts on into {@code entries}, and names an earlier entry.
  *
  * @param certificates the encoded certificate of each origin whose chain starts in this pack
+ * @param textBlock null unless the pack was decoded
  */
-public record Pack(List<EventId> externalIds, List<Entry> entries, List<byte[]> certificates) {
+public record Pack(
+        List<EventId> externalIds,
+        List<Entry> entries,
+        List<byte[]> certificates,
+        @Nullable TextBlock textBlock) {
     public static final int MAX_EVENTS = 8192;
 
     /** The limit on the sum of {@link Entry#getWeight()}, which does not depend on how a relay encodes the events. */
@@ -73,6 +79,26 @@ public record Pack(List<EventId> externalIds, List<Entry> entries, List<byte[]> 
                     + 3 * (body.type().length() + (stateKey == null ? 0 : stateKey.length()))
                     + body.getContentLength();
         }
+    }
+
+    /**
+     * The {@link Compression} block that ends an encoded pack. Each entry's text offset refers to its decompressed form.
+     *
+     * @param offset where the block starts in {@code packBytes}
+     * @param textBytes the length of the decompressed form
+     */
+    public record TextBlock(byte[] packBytes, int offset, int textBytes) {
+        int getEncodedLength() {
+            return packBytes.length - offset;
+        }
+
+        byte[] copyEncoded() {
+            return Arrays.copyOfRange(packBytes, offset, packBytes.length);
+        }
+    }
+
+    public Pack(List<EventId> externalIds, List<Entry> entries, List<byte[]> certificates) {
+        this(externalIds, entries, certificates, null);
     }
 
     /** Returns whether the last entry of each chain carries a signature, valid or not. */

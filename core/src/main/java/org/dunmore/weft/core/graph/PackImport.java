@@ -16,6 +16,7 @@ import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies one pack and appends its new events to a room, whole or not at all. Call {@link #resolveReferences} until it
@@ -42,6 +43,10 @@ public final class PackImport {
     private final int[] frontiersAfter;
 
     private final int[] parentFrontiers = new int[Event.MAX_PARENTS + 1];
+
+    /** Null once the pack is verified, unless the room will store the block. */
+    private Pack.@Nullable TextBlock textBlock;
+
     private int authorizedCount;
     private boolean aborted;
     private int forkTipCount;
@@ -51,6 +56,7 @@ public final class PackImport {
         events = new PackEvents(room, registry.codec, pack);
         certificates = new PackCertificates(room.getChains(), pack.certificates(), trustRoot);
         verifier = new PackVerifier(room, events, certificates);
+        textBlock = pack.textBlock();
         rows = new ArrayList<>(events.entries.length);
         frontiersAfter = new int[events.ids.length];
         Arrays.fill(frontiersAfter, UNKNOWN_FRONTIER);
@@ -72,6 +78,10 @@ public final class PackImport {
         events.findDuplicates();
         if (events.newCount > 0) {
             verifier.checkNewEvents();
+        }
+        if (textBlock != null
+                && (events.newCount < events.entries.length || !TextStore.isWorthStoring(textBlock, events.newCount))) {
+            textBlock = null;
         }
     }
 
@@ -129,6 +139,9 @@ public final class PackImport {
                 formerLatestBranches.add(origin.getLatestBranch());
             }
         }
+        if (textBlock != null) {
+            room.getTexts().storeBlock(startPosition, textBlock);
+        }
         LogRange range = room.appendRows(rows);
         for (Branch tip : room.getChains().getTips()) {
             if (tip.headPosition >= startPosition
@@ -146,6 +159,11 @@ public final class PackImport {
 
     public int getNewCount() {
         return events.newCount;
+    }
+
+    /** Returns the length of the end of the encoded pack that the commit stored, for {@link Room#getTextBlock}, or 0. */
+    public int getStoredSuffixLength() {
+        return textBlock == null ? 0 : textBlock.getEncodedLength();
     }
 
     /** Returns the position of the last already stored event of each chain in the pack. */
@@ -196,7 +214,14 @@ public final class PackImport {
         events.positions[reference] = position;
         frontiersAfter[reference] = frontierAfter;
         return new NewRow(
-                events.ids[reference], entry, events.positions, certificate, accepted, frontierBefore, frontierAfter);
+                events.ids[reference],
+                entry,
+                events.positions,
+                certificate,
+                accepted,
+                frontierBefore,
+                frontierAfter,
+                textBlock == null ? NewRow.NO_BLOCK : room.getLength());
     }
 
     private int mergeParentFrontiers(int[] references) {

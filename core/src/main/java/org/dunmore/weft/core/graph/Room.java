@@ -90,6 +90,15 @@ public final class Room {
         return idIndex.findRecentPosition(eventId);
     }
 
+    /** Returns the end of the pack that was imported at {@code startPosition}: see {@link PackImport#getStoredSuffixLength}. */
+    public byte[] getTextBlock(int startPosition) {
+        return log.texts.getEncodedBlock(startPosition);
+    }
+
+    TextStore getTexts() {
+        return log.texts;
+    }
+
     void retainEvent(int position) {
         log.retainRow(position);
     }

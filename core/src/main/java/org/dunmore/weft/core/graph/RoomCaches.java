@@ -6,17 +6,22 @@ import org.dunmore.weft.core.codec.ByteWriter;
  * The caches and buffers that all rooms share, which bound the heap that history takes.
  *
  * @param rows single rows at the ends of chains, which later events cite
+ * @param textBlocks decompressed blocks of {@link TextStore}, by position
+ * @param textPages the parts of those that were read
  * @param idTables the hash tables of the latest full generations of each {@link IdIndex}
  * @param pasts the causal pasts of state events, as the highest sequence of each branch
  */
 record RoomCaches(
         SegmentCache segments,
         SizedCache<byte[]> rows,
+        SizedCache<byte[]> textBlocks,
+        SizedCache<byte[]> textPages,
         SizedCache<int[]> idTables,
         SizedCache<int[]> pasts,
         RowWriter rowWriter,
         ByteWriter blockBuffer) {
     private static final int ROW_BYTES = 2 << 20;
+    private static final int TEXT_PAGE_BYTES = 768 << 10;
     private static final int ID_TABLE_BYTES = 3 << 20;
     private static final int PAST_BYTES = 1 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -25,6 +30,8 @@ record RoomCaches(
         this(
                 new SegmentCache(),
                 new SizedCache<>(ROW_BYTES, row -> ENTRY_OVERHEAD_BYTES + row.length),
+                new SizedCache<>(TextStore.MAX_BLOCK_BYTES, block -> block.length),
+                new SizedCache<>(TEXT_PAGE_BYTES, page -> ENTRY_OVERHEAD_BYTES + page.length),
                 new SizedCache<>(ID_TABLE_BYTES, table -> Integer.BYTES * table.length),
                 new SizedCache<>(PAST_BYTES, sequences -> ENTRY_OVERHEAD_BYTES + Integer.BYTES * sequences.length),
                 new RowWriter(),

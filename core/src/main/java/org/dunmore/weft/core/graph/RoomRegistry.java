@@ -252,8 +252,15 @@ public final class RoomRegistry {
                 event.origin(), event.sequence(), references, event.timestamp(), event.body(), signature);
         int frontierAfter =
                 event.body().isState() ? room.getStateGraph().addStateEvent(frontier, event, position) : frontier;
-        room.appendRows(List.of(
-                new NewRow(event.id(), entry, parentPositions, identity.certificate(), true, frontier, frontierAfter)));
+        room.appendRows(List.of(new NewRow(
+                event.id(),
+                entry,
+                parentPositions,
+                identity.certificate(),
+                true,
+                frontier,
+                frontierAfter,
+                NewRow.NO_BLOCK)));
         StoredEvent stored = room.getEvent(position);
         room.authoredBranch = room.getChains().getBranch(stored.getBranchIndex());
         return stored;

@@ -7,9 +7,6 @@ import org.dunmore.weft.core.event.PackedBody;
 
 /** Encodes the rows that {@link StoredEvent} decodes. */
 final class RowWriter {
-    /** A longer text is stored under its own key, which bounds a segment at about 800 KiB. */
-    static final int MAX_INLINE_TEXT_BYTES = 2048;
-
     private final ByteWriter row = new ByteWriter(512);
     private final ByteWriter links = new ByteWriter();
 
@@ -33,8 +30,10 @@ final class RowWriter {
         Pack.Entry entry = newRow.entry();
         PackedBody body = entry.packedBody();
         byte[] signature = entry.signature();
-        boolean large = body.textLength() > MAX_INLINE_TEXT_BYTES;
         boolean message = body.hasDefaultType();
+        boolean longText = body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES;
+        // Other events are read one at a time, and a block is slower to read than a segment.
+        boolean textInBlock = newRow.blockPosition() != NewRow.NO_BLOCK && message && !longText;
         row.clear();
         row.writeByte((newRow.accepted() ? StoredEvent.ACCEPTED : 0)
                 | (cutPoint ? StoredEvent.CUT_POINT : 0)
@@ -42,7 +41,8 @@ final class RowWriter {
                 | (body.isMerge() ? StoredEvent.MERGE : 0)
                 | (signature != null ? StoredEvent.SIGNED : 0)
                 | (message ? StoredEvent.MESSAGE_TYPE : 0)
-                | (large ? StoredEvent.LARGE_CONTENT : 0));
+                | (longText ? StoredEvent.LONG_TEXT : 0)
+                | (textInBlock ? StoredEvent.TEXT_IN_BLOCK : 0));
         newRow.id().write(row);
         row.writeInt(branch.index).writeInt(entry.sequence());
         row.writeInt(newRow.frontierAfter()).writeInt(newRow.frontierBefore()).writeLong(entry.timestamp());
@@ -64,7 +64,9 @@ final class RowWriter {
             row.writeString(stateKey);
         }
         row.writeByte(body.form().getNumber()).writeVarint(body.textLength());
-        if (!large) {
+        if (textInBlock) {
+            row.writeVarint(newRow.blockPosition()).writeVarint(body.textOffset());
+        } else if (!longText) {
             body.writeText(row);
         }
         return row;

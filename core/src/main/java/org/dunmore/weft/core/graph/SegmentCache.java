@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
  * catch-up they then become garbage before the collector promotes them, and they evict none that readers have loaded.
  */
 final class SegmentCache {
-    /** Holds one pack of usual events. */
-    private static final int SEALED_BYTES = 1280 << 10;
+    /** Holds the rows of one received pack. */
+    private static final int SEALED_BYTES = 768 << 10;
 
-    private static final int LOADED_BYTES = 3 << 20;
+    private static final int LOADED_BYTES = 2 << 20;
 
     private final SizedCache<Segment> sealed = new SizedCache<>(SEALED_BYTES, Segment::getRetainedBytes);
     private final SizedCache<Segment> loaded = new SizedCache<>(LOADED_BYTES, Segment::getRetainedBytes);

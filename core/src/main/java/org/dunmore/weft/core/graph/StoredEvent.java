@@ -19,8 +19,9 @@ public final class StoredEvent {
     static final int STATE = 4;
     static final int MERGE = 8;
     static final int SIGNED = 16;
-    static final int LARGE_CONTENT = 32;
+    static final int LONG_TEXT = 32;
     static final int MESSAGE_TYPE = 64;
+    static final int TEXT_IN_BLOCK = 128;
 
     // Offsets of the fixed-size fields. RowWriter defines the whole layout.
     static final int ID_OFFSET = 1;
@@ -126,8 +127,17 @@ public final class StoredEvent {
         String stateKey = isState() ? reader.readTrustedString() : null;
         ContentForm form = ContentForm.fromNumber(reader.readByte());
         int textLength = reader.readVarint();
-        byte[] buffer = hasFlag(LARGE_CONTENT) ? log.getLargeText(position) : data;
-        int textOffset = hasFlag(LARGE_CONTENT) ? 0 : reader.getOffset();
+        byte[] buffer = data;
+        int textOffset = reader.getOffset();
+        if (hasFlag(LONG_TEXT)) {
+            buffer = log.texts.getLongText(position);
+            textOffset = 0;
+        } else if (hasFlag(TEXT_IN_BLOCK)) {
+            int blockPosition = reader.readVarint();
+            int blockOffset = reader.readVarint();
+            buffer = log.texts.getPage(blockPosition, blockOffset);
+            textOffset = TextStore.getPageOffset(blockOffset);
+        }
         return new PackedBody(
                 new Sender(new String(sender, UTF_8), sender), type, stateKey, form, buffer, textOffset, textLength);
     }

@@ -11,7 +11,7 @@ public enum Table {
     // Event graph: 0x10-0x1F
     ROOMS(0x10),
     SEGMENTS(0x11),
-    LARGE_CONTENT(0x12),
+    LONG_TEXTS(0x12),
     TAIL_ROWS(0x13),
     ORIGINS(0x14),
     ID_INDEX(0x15),
@@ -19,6 +19,7 @@ public enum Table {
     BRANCHES(0x17),
     PACKS(0x18),
     PACK_RANGES(0x19),
+    TEXT_BLOCKS(0x1A),
 
     // State: 0x20-0x2F
     STATE_EVENTS(0x20),

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -72,11 +73,10 @@ final class PackStore {
             return null;
         }
         ByteReader reader = new ByteReader(value);
-        return new EncodedPack(
-                LogRange.read(reader),
-                reader.readBoolean(),
-                reader.readVarint(),
-                () -> requireNonNull(store.get(Table.PACKS.createKey(room.getNumber(), startPosition))));
+        LogRange range = LogRange.read(reader);
+        boolean divisible = reader.readBoolean();
+        int byteCount = reader.readVarint();
+        return new EncodedPack(range, divisible, byteCount, () -> loadPack(startPosition, byteCount));
     }
 
     @Nullable
@@ -102,11 +102,11 @@ final class PackStore {
         return start[0];
     }
 
-    /** Keeps the pack from a peer that was just appended. */
-    void addReceivedPack(byte[] bytes, LogRange range) {
+    /** Keeps the pack from a peer that was just appended. The room has stored its last {@code storedSuffixLength} bytes. */
+    void addReceivedPack(byte[] bytes, LogRange range, int storedSuffixLength) {
         EncodedPack pack = new EncodedPack(range, false, bytes);
         if (range.getEventCount() >= MIN_RECEIVED_EVENT_COUNT || bytes.length >= MIN_RECEIVED_BYTES) {
-            storePack(pack);
+            storePack(pack, Arrays.copyOf(bytes, bytes.length - storedSuffixLength));
             return;
         }
         if (range.getEventCount() >= OutboundStream.MIN_TARGET_COUNT) {
@@ -138,7 +138,8 @@ final class PackStore {
         unencodedPack = null;
         if (result != null) {
             LogRange range = LogRange.scanRows(room, result.events().getFirst().getPosition(), result.endPosition());
-            storePack(new EncodedPack(range, true, PackCodec.encode(requireNonNull(result.pack()))));
+            byte[] bytes = PackCodec.encode(requireNonNull(result.pack()));
+            storePack(new EncodedPack(range, true, bytes), bytes);
         } else if (hasUnstoredEvents()) {
             unencodedPack = PackBuilder.buildPack(
                     room,
@@ -151,15 +152,23 @@ final class PackStore {
         scheduleBuild();
     }
 
-    private void storePack(EncodedPack pack) {
+    private byte[] loadPack(int startPosition, int byteCount) {
+        byte[] prefix = requireNonNull(store.get(Table.PACKS.createKey(room.getNumber(), startPosition)));
+        return prefix.length == byteCount
+                ? prefix
+                : new ByteWriter(byteCount)
+                        .writeBytes(prefix)
+                        .writeBytes(room.getTextBlock(startPosition))
+                        .getBuffer();
+    }
+
+    private void storePack(EncodedPack pack, byte[] prefix) {
         LogRange range = pack.range();
         ByteWriter encodedRange = new ByteWriter();
         range.write(encodedRange);
         encodedRange.writeBoolean(pack.divisible()).writeVarint(pack.byteCount());
         store.put(createRangeKey(range.getStartPosition()), encodedRange.toByteArray());
-        store.put(
-                Table.PACKS.createKey(room.getNumber(), range.getStartPosition()),
-                pack.bytes().get());
+        store.put(Table.PACKS.createKey(room.getNumber(), range.getStartPosition()), prefix);
         storedEndPosition = Math.max(storedEndPosition, range.getEndPosition());
     }
 

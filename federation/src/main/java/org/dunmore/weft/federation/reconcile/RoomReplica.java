@@ -314,7 +314,7 @@ public final class RoomReplica {
             // The pack waits for the merge event, so that no other server receives the fork tips uncited.
             unsyncedPosition = unsyncedPosition < 0 ? -1 : Math.min(unsyncedPosition, startPosition);
         } else if (packImport.getNewCount() == eventCount && bytes.length <= packImport.getWeight()) {
-            packs.addReceivedPack(bytes, range);
+            packs.addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
         }
         chargeForks(link, ownForkCount, packImport.getForkTipCount());
         long cost = packImport.takeCost();

@@ -210,6 +210,7 @@ public final class PackCodec {
     private static final class Decoder {
         private final int eventCount;
         private final ByteReader[] columns = new ByteReader[COLUMN_COUNT];
+        private final Pack.TextBlock textBlock;
         private final List<OriginState> origins = new ArrayList<>();
         private final List<Author> authors = new ArrayList<>();
         private long lastTimestamp;
@@ -221,11 +222,14 @@ public final class PackCodec {
                 throw new MalformedDataException("pack has no events");
             }
             int remainingBytes = MAX_BYTES;
+            int blockOffset = 0;
             for (int column = 0; column < COLUMN_COUNT; column++) {
+                blockOffset = input.getOffset();
                 columns[column] = new ByteReader(Compression.readBlock(input, remainingBytes));
                 remainingBytes -= columns[column].getRemaining();
             }
             input.requireEnd();
+            textBlock = new Pack.TextBlock(bytes, blockOffset, columns[CONTENTS].getRemaining());
         }
 
         Pack decodePack() {
@@ -248,7 +252,7 @@ public final class PackCodec {
             for (ByteReader column : columns) {
                 column.requireEnd();
             }
-            return new Pack(externalIds, entries, certificates);
+            return new Pack(externalIds, entries, certificates, textBlock);
         }
 
         private Pack.Entry decodeEntry(int reference) {

@@ -31,6 +31,7 @@ class PackCodecTest {
             Pack pack = WireSamples.drawPack(random, 1 + random.nextInt(60));
             assertThat(PackCodec.decode(PackCodec.encode(pack)))
                     .usingRecursiveComparison()
+                    .ignoringFields("textBlock")
                     .withEqualsForType(PackCodecTest::haveEqualBodies, PackedBody.class)
                     .isEqualTo(pack);
         }

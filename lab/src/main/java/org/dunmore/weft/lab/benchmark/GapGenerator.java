@@ -78,13 +78,14 @@ final class GapGenerator {
         return new RoomRegistry(store, createIdentity(serverName), () -> 0);
     }
 
-    static void importPack(RoomRegistry rooms, Room room, Pack pack) {
+    static PackImport importPack(RoomRegistry rooms, Room room, Pack pack) {
         PackImport packImport = new PackImport(rooms, room, pack, AUTHORITY.getTrustRoot());
         while (packImport.resolveReferences() == PackImport.Resolution.INCOMPLETE) {
             packImport.takeCost();
         }
         packImport.verifyEvents();
         packImport.commitEvents();
+        return packImport;
     }
 
     /** Returns a room with the joins and {@code messageCount} messages, each of which carries its own signature. */

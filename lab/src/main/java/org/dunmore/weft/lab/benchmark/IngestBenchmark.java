@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -81,8 +83,11 @@ public final class IngestBenchmark {
             for (byte[] pack : packs) {
                 eventLoop
                         .submit(() -> {
-                            committer.getStore().put(Table.PACKS.createKey(0, room.getLength()), pack);
-                            GapGenerator.importPack(rooms, room, PackCodec.decode(pack));
+                            byte[] key = Table.PACKS.createKey(0, room.getLength());
+                            PackImport packImport = GapGenerator.importPack(rooms, room, PackCodec.decode(pack));
+                            committer
+                                    .getStore()
+                                    .put(key, Arrays.copyOf(pack, pack.length - packImport.getStoredSuffixLength()));
                         })
                         .syncUninterruptibly();
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -110,10 +111,20 @@ class StoredPackTest {
 
     private List<byte[]> listStoredPacks(int serverIndex) {
         List<byte[]> packs = new ArrayList<>();
-        fixture.getServer(serverIndex)
-                .getProcess()
-                .disk
-                .scanPrefix(Table.PACKS.createKey(), (_, value) -> packs.add(value));
+        KeyValueStore disk = fixture.getServer(serverIndex).getProcess().disk;
+        disk.scanPrefix(Table.PACKS.createKey(), (key, prefix) -> {
+            byte[] textBlock = disk.get(Table.TEXT_BLOCKS
+                    .startKey()
+                    .writeBytes(key, 1, key.length - 1)
+                    .toByteArray());
+            return packs.add(
+                    textBlock == null
+                            ? prefix
+                            : new ByteWriter()
+                                    .writeBytes(prefix)
+                                    .writeBytes(textBlock)
+                                    .toByteArray());
+        });
         return packs;
     }
 }

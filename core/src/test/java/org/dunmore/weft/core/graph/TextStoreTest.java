@@ -1,0 +1,121 @@
+package org.dunmore.weft.core.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.event.RoomId;
+import org.junit.jupiter.api.Test;
+
+class TextStoreTest {
+    private static final int PACK_EVENT_COUNT = 600;
+
+    private final TestServer west = new TestServer("west.test");
+    private final TestServer east = new TestServer("east.test");
+    private final RoomId roomId = west.createPublicRoom();
+    private final Room source = west.getRoom(roomId);
+    private final Random random = new Random(1);
+
+    @Test
+    void bodiesInBlocksSurviveRestartAndAreServedAgain() {
+        for (int packCount = 0; packCount < 3; packCount++) {
+            int startPosition = east.getRoom(roomId).getLength();
+            sendEvents(PACK_EVENT_COUNT, 300);
+            Pack pack = buildPackWithBlock(startPosition);
+            assertThat(east.importPack(roomId, pack).getStoredSuffixLength()).isPositive();
+            assertThat(east.getRoom(roomId).getTextBlock(startPosition))
+                    .isEqualTo(pack.textBlock().copyEncoded());
+        }
+        assertSameEvents(east);
+        east.restartServer(east.store);
+        assertSameEvents(east);
+        TestServer north = new TestServer("north.test");
+        north.pullFrom(east, roomId, 100);
+        assertSameEvents(north);
+    }
+
+    @Test
+    void packWithDuplicatesKeepsTextsInRows() {
+        east.pullFrom(west, roomId, 100);
+        sendEvents(PACK_EVENT_COUNT, 300);
+        assertThat(east.importPack(roomId, buildPackWithBlock(0)).getStoredSuffixLength())
+                .isZero();
+        assertSameEvents(east);
+    }
+
+    @Test
+    void blockAboveTheLimitIsNotStored() {
+        sendEvents(PACK_EVENT_COUNT, 4 * TextStore.MAX_BLOCK_BYTES / PACK_EVENT_COUNT);
+        assertThat(east.importPack(roomId, buildPackWithBlock(0)).getStoredSuffixLength())
+                .isZero();
+        assertSameEvents(east);
+    }
+
+    /** Sends every form of content, state events, and texts around the limit of a short one. */
+    private void sendEvents(int count, int maxTextLength) {
+        List<String> formats =
+                List.of("{\"msgtype\":\"m.text\",\"body\":\"%s\"}", "{\"body\":\"%s\",\"msgtype\":\"m.text\"}", "%s");
+        for (int index = 0; index < count; index++) {
+            int length = index % 20 == 0
+                    ? TextStore.MAX_SHORT_TEXT_BYTES + random.nextInt(-1, 2)
+                    : random.nextInt(maxTextLength);
+            String text = random.ints(length, 0, 10).mapToObj(Integer::toString).collect(Collectors.joining());
+            if (index % 50 == 1) {
+                west.setState(roomId, "m.room.topic", "", "{\"topic\":\"" + text + "\"}");
+            } else {
+                byte[] content =
+                        formats.get(index % formats.size()).formatted(text).getBytes(UTF_8);
+                west.rooms.authorEvent(source, new EventBody(west.getUserId(), EventTypes.MESSAGE, null, content));
+            }
+        }
+    }
+
+    /** Lays out the texts as a decoded pack has them. */
+    private Pack buildPackWithBlock(int startPosition) {
+        Pack pack = PackBuilder.buildPack(source, startPosition, source.getLength(), Pack.MAX_EVENTS, _ -> false)
+                .pack();
+        ByteWriter texts = new ByteWriter(Pack.MAX_WEIGHT);
+        List<Pack.Entry> entries = new ArrayList<>();
+        for (Pack.Entry entry : pack.entries()) {
+            PackedBody body = entry.packedBody();
+            PackedBody movedBody = new PackedBody(
+                    body.sender(),
+                    body.type(),
+                    body.stateKey(),
+                    body.form(),
+                    texts.getBuffer(),
+                    texts.size(),
+                    body.textLength());
+            body.writeText(texts);
+            entries.add(new Pack.Entry(
+                    entry.origin(),
+                    entry.sequence(),
+                    entry.references(),
+                    entry.timestamp(),
+                    movedBody,
+                    entry.signature()));
+        }
+        ByteWriter encoded = new ByteWriter().writeInt(0);
+        new Compression(1, 0).writeBlock(texts.getBuffer(), 0, texts.size(), encoded);
+        Pack.TextBlock block = new Pack.TextBlock(encoded.toByteArray(), Integer.BYTES, texts.size());
+        return new Pack(pack.externalIds(), entries, pack.certificates(), block);
+    }
+
+    /** An ID that is computed anew covers the whole body. */
+    private void assertSameEvents(TestServer server) {
+        Room room = server.getRoom(roomId);
+        assertThat(room.getLength()).isEqualTo(source.getLength());
+        for (int position = room.getLength() - 1; position >= 0; position--) {
+            assertThat(room.rebuildEvent(room.getEvent(position)).id())
+                    .isEqualTo(source.getEvent(position).getId());
+        }
+    }
+}
