@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -91,10 +92,8 @@ public final class IngestBenchmark {
                         })
                         .syncUninterruptibly();
             }
-            eventLoop
-                    .submit(committer::awaitDurable)
-                    .syncUninterruptibly()
-                    .getNow()
+            CompletableFuture.completedFuture(null)
+                    .thenComposeAsync(_ -> committer.awaitDurable(), eventLoop)
                     .join();
             long importedNanos = getCpuNanos();
             eventLoop.submit(() -> encodePacks(room, false)).syncUninterruptibly();
