@@ -7,12 +7,14 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.CommitGate;
+import org.dunmore.weft.server.transport.PollInterval;
 
 /** What the HTTP APIs use of a running server. All of it belongs to the thread of {@code eventLoop}. */
 public record ServerContext(
         ServerConfig config,
         String serverName,
         EventLoop eventLoop,
+        PollInterval pollInterval,
         KeyValueStore store,
         RoomRegistry rooms,
         RoomGateway gateway,

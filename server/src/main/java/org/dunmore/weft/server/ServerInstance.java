@@ -7,8 +7,10 @@ import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.admin.AdminApi;
 import org.dunmore.weft.server.admin.AdminContext;
 import org.dunmore.weft.server.client.ClientApi;
@@ -23,6 +25,7 @@ import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.storage.StorageException;
 import org.dunmore.weft.server.transport.FederationTls;
+import org.dunmore.weft.server.transport.PollInterval;
 import org.dunmore.weft.server.transport.PollingGateway;
 import org.dunmore.weft.server.transport.ProtocolDriver;
 import org.dunmore.weft.server.transport.Sockets;
@@ -33,10 +36,12 @@ import org.slf4j.LoggerFactory;
 /** Wires the database, the federation protocol and the HTTP APIs to one event loop. */
 final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final int CATCH_UP_CHECK_MILLIS = 250;
 
     private final ServerSetup setup;
     private final ProtocolDecorator decorator;
     private final Database database;
+    private final PollInterval pollInterval = new PollInterval();
     private final EventLoop eventLoop;
     private final GroupCommitter committer;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
@@ -47,7 +52,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         this.decorator = decorator;
         this.setup = setup;
         database = new Database(setup.config().dataDirectory());
-        eventLoop = Sockets.createEventLoop();
+        eventLoop = Sockets.createEventLoop(pollInterval);
         committer = new GroupCommitter(database, eventLoop, this);
     }
 
@@ -141,6 +146,11 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer::abortCommits);
         driver = newDriver;
         newDriver.requestPoll();
+        var _ = eventLoop.scheduleWithFixedDelay(
+                () -> pollInterval.setCatchingUp(node.getCatchUpState() != RoomGateway.CatchUpState.NONE),
+                CATCH_UP_CHECK_MILLIS,
+                CATCH_UP_CHECK_MILLIS,
+                TimeUnit.MILLISECONDS);
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);
         }
@@ -148,6 +158,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 config,
                 setup.identity().certificate().name(),
                 eventLoop,
+                pollInterval,
                 committer.getStore(),
                 node.getRooms(),
                 PollingGateway.wrapGateway(node, newDriver),

@@ -23,8 +23,15 @@ public final class Sockets {
     private Sockets() {}
 
     public static EventLoop createEventLoop() {
-        IoEventLoopGroup group =
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("weft-loop"), EpollIoHandler.newFactory());
+        return createEventLoop(new PollInterval());
+    }
+
+    /** The loop keeps {@code pollInterval} up to date. */
+    public static EventLoop createEventLoop(PollInterval pollInterval) {
+        IoEventLoopGroup group = new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory("weft-loop"),
+                executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pollInterval));
         return group.next();
     }
 

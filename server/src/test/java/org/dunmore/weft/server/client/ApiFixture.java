@@ -36,6 +36,7 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.CommitGate;
+import org.dunmore.weft.server.transport.PollInterval;
 import tools.jackson.databind.JsonNode;
 
 /** A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes. */
@@ -72,7 +73,8 @@ final class ApiFixture implements TimeSource, CommitGate {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, null);
         ServerConfig config = new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
-        api = new ClientApi(new ServerContext(config, serverName, EVENT_LOOP, store, rooms, gateway, this, this));
+        api = new ClientApi(new ServerContext(
+                config, serverName, EVENT_LOOP, new PollInterval(), store, rooms, gateway, this, this));
     }
 
     void restartServer() {

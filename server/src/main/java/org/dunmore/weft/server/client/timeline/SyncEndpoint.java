@@ -9,6 +9,7 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.transport.PollInterval;
 import org.jspecify.annotations.Nullable;
 
 /** Long-polling /sync: answers a request when it has an update, or at its timeout. */
@@ -21,6 +22,9 @@ final class SyncEndpoint {
     /** New events reach a user's long polls at most this often. A response costs as much as 30 events in one. */
     private static final int MIN_RESPONSE_INTERVAL_MILLIS = 10;
 
+    /** A busy server answers less often: it adds this many times its {@link PollInterval}. */
+    private static final int ADDED_POLL_INTERVALS = 3;
+
     /** More than a user has devices. Each request holds its parsed filter, which can take 200 KiB. */
     private static final int MAX_POLLS_PER_USER = 128;
 
@@ -28,9 +32,11 @@ final class SyncEndpoint {
 
     private final TimelineServices services;
     private final EventLoop eventLoop;
+    private final PollInterval pollInterval;
     private final TimeSource time;
 
-    SyncEndpoint(TimelineServices services, EventLoop eventLoop, TimeSource time) {
+    SyncEndpoint(TimelineServices services, EventLoop eventLoop, PollInterval pollInterval, TimeSource time) {
+        this.pollInterval = pollInterval;
         this.time = time;
         this.services = services;
         this.eventLoop = eventLoop;
@@ -99,7 +105,9 @@ final class SyncEndpoint {
         @Override
         public void scheduleCheck() {
             long backlog = countBacklog();
-            long earliestMillis = user.lastResponseMillis + MIN_RESPONSE_INTERVAL_MILLIS;
+            long earliestMillis = user.lastResponseMillis
+                    + MIN_RESPONSE_INTERVAL_MILLIS
+                    + TimeUnit.NANOSECONDS.toMillis(ADDED_POLL_INTERVALS * pollInterval.getNanos());
             long now = time.getMonotonicMillis();
             if (backlog > MAX_LIVE_BACKLOG) {
                 queueBulkTask();

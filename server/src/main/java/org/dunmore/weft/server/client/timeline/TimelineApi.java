@@ -41,7 +41,7 @@ public final class TimelineApi {
                 new RoomSummaries(),
                 new SyncTokens(context.store(), rooms),
                 workQueue);
-        sync = new SyncEndpoint(services, context.eventLoop(), context.time());
+        sync = new SyncEndpoint(services, context.eventLoop(), context.pollInterval(), context.time());
 
         AutoSealer.startPolling(context, services.views());
 

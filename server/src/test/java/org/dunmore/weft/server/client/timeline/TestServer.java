@@ -29,6 +29,7 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
+import org.dunmore.weft.server.transport.PollInterval;
 
 /** The rooms and the {@link TimelineApi} of one server, on the calling thread and with a manual clock. */
 final class TestServer implements TimeSource, CommitGate {
@@ -78,7 +79,8 @@ final class TestServer implements TimeSource, CommitGate {
         store = newStore;
         rooms = new RoomRegistry(store, identity, () -> wallMillis++);
         api = new TimelineApi(
-                new ServerContext(null, name, eventLoop, store, rooms, createGateway(), this, this), userData);
+                new ServerContext(null, name, eventLoop, new PollInterval(), store, rooms, createGateway(), this, this),
+                userData);
         router = new Router();
         api.addRoutes(router);
     }
