@@ -11,14 +11,17 @@ import org.dunmore.weft.core.store.Table;
 /**
  * Finds a position by event ID. An entry is 32 bits of the ID and the position, and the log confirms each match.
  *
- * <p>The newest entries are in hash tables. Each full generation is stored as 256 values, by the ID's first byte, in a
- * ring of 16 generations. Each turn of the ring is stored again as 4,096 values. So indexing costs 1/16 of a write for
- * each event, and a look-up among 4,000,000 events reads 46 short values.
+ * <p>The newest entries are in hash tables. Each full generation is stored as 64 values, by the ID's first bits, in a
+ * ring of 16 generations. Each turn of the ring is stored again as 1,024 values. So indexing costs 1/64 of a write for
+ * each event, and a look-up among 4,000,000 events reads at most 46 values of a kilobyte.
  */
 final class IdIndex {
     static final int GENERATION_SIZE = 8192;
     static final int RING_SIZE = 16 * GENERATION_SIZE;
-    private static final int BUCKET_COUNT = 256;
+    private static final int BUCKET_BITS = 6;
+    private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
+    private static final int SPLIT_BITS = 4;
+    private static final int INITIAL_VALUE_BYTES = 1280;
     private static final int ENTRY_BYTES = 8;
     private static final int OFFSET_BITS = 14;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
@@ -30,7 +33,7 @@ final class IdIndex {
     /** Full generations in the slots that they had. An entry is 18 bits of the ID, then 1 + the offset. */
     private final SizedCache<int[]> fullTables;
 
-    // Open addressing. An entry is 40 bits of the ID, then 1 + the offset in the generation; 0 is a free slot.
+    // Open addressing. An entry is 38 bits of the ID, then 1 + the offset in the generation; 0 is a free slot.
     private long[] currentTable = new long[16];
     private int generationStart;
 
@@ -69,15 +72,17 @@ final class IdIndex {
         return position;
     }
 
-    /** Returns the position of {@code id} if it is in a stored generation, else -1. */
-    int findStoredPosition(EventId id) {
-        if (generationStart == 0) {
-            return -1;
+    /** Returns the position of {@code id}, which {@link #findRecentPosition} has not found, or -1. */
+    int findOlderPosition(EventId id) {
+        int recentStart = generationStart;
+        while (recentStart > 0 && fullTables.peek(roomNumber, recentStart - GENERATION_SIZE) != null) {
+            recentStart -= GENERATION_SIZE;
         }
-        int position = scanBucket((int) (id.getLeadingWord() >>> 56), id);
-        return position >= 0 || generationStart < RING_SIZE
+        int ringStart = generationStart - generationStart % RING_SIZE;
+        int position = recentStart > ringStart ? scanBucket((int) (getPrefix(id) >>> Integer.SIZE), id) : -1;
+        return position >= 0 || Math.min(recentStart, ringStart) == 0
                 ? position
-                : scanBucket(BUCKET_COUNT + (int) (id.getLeadingWord() >>> 52), id);
+                : scanBucket(BUCKET_COUNT + (int) (getPrefix(id) >>> (Integer.SIZE - SPLIT_BITS)), id);
     }
 
     private int scanBucket(int bucket, EventId id) {
@@ -131,7 +136,7 @@ final class IdIndex {
 
     private void storeGeneration() {
         ByteWriter[] buckets = new ByteWriter[BUCKET_COUNT];
-        Arrays.setAll(buckets, _ -> new ByteWriter(384));
+        Arrays.setAll(buckets, _ -> new ByteWriter(INITIAL_VALUE_BYTES));
         int[] fullTable = new int[currentTable.length];
         for (int slot = 0; slot < fullTable.length; slot++) {
             long entry = currentTable[slot];
@@ -157,11 +162,11 @@ final class IdIndex {
 
     /** Copies a bucket of the full ring into 16 permanent ones, by the next four bits of the ID. */
     private void splitBucket(int bucket) {
-        ByteWriter[] parts = new ByteWriter[16];
-        Arrays.setAll(parts, _ -> new ByteWriter(384));
+        ByteWriter[] parts = new ByteWriter[1 << SPLIT_BITS];
+        Arrays.setAll(parts, _ -> new ByteWriter(INITIAL_VALUE_BYTES));
         store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
             for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
-                parts[(value[offset] & 0xFF) >> 4].writeBytes(value, offset, ENTRY_BYTES);
+                parts[(value[offset] & 0xFF) >> (Byte.SIZE - SPLIT_BITS)].writeBytes(value, offset, ENTRY_BYTES);
             }
             return true;
         });
@@ -176,8 +181,9 @@ final class IdIndex {
         return log.getEvent(position).getId().equals(id);
     }
 
+    /** Returns the bucket in the upper half, and the fingerprint in the lower. */
     private static long getPrefix(EventId id) {
-        return id.getLeadingWord() >>> 24;
+        return id.getLeadingWord() >>> (Integer.SIZE - BUCKET_BITS);
     }
 
     private static int getOffset(long entry) {

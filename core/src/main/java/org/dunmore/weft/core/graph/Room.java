@@ -72,7 +72,7 @@ public final class Room {
     /** Returns the position of the event {@code eventId}, or -1. */
     public int findPosition(EventId eventId) {
         int position = findRecentPosition(eventId);
-        return position >= 0 ? position : idIndex.findStoredPosition(eventId);
+        return position >= 0 ? position : idIndex.findOlderPosition(eventId);
     }
 
     /** Like {@link #findPosition(EventId)}, but immediate if the event is the latest of {@code likelyOrigin}. */
@@ -83,7 +83,7 @@ public final class Room {
     }
 
     /**
-     * Like {@link #findPosition(EventId)}, but without a scan of the store. It finds the events among the last 390,000 or
+     * Like {@link #findPosition(EventId)}, but without a scan of the store. It finds the events among the last 520,000 or
      * so that this process appended to any room, which in a heal live events cite at random.
      */
     public int findRecentPosition(EventId eventId) {

@@ -22,7 +22,7 @@ record RoomCaches(
         ByteWriter blockBuffer) {
     private static final int ROW_BYTES = 2 << 20;
     private static final int TEXT_PAGE_BYTES = 768 << 10;
-    private static final int ID_TABLE_BYTES = 3 << 20;
+    private static final int ID_TABLE_BYTES = 4 << 20;
     private static final int PAST_BYTES = 1 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
