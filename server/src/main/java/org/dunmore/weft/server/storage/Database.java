@@ -43,8 +43,14 @@ public final class Database implements AutoCloseable {
     /** Larger values go to blob files, which compaction does not rewrite. */
     private static final int MIN_BLOB_BYTES = 4096;
 
-    /** The most that a batch's header, or that of one of its entries, takes. */
-    private static final int BATCH_OVERHEAD_BYTES = 12;
+    /**
+     * The size of a memtable's blocks and of a file's buffer. The allocator maps a larger one anew each time (launch.sh),
+     * and its page faults cost more than filling it.
+     */
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    /** For the same reason a batch's memory is reused, unless it has grown beyond this. */
+    private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
 
     private static final int MAX_OPEN_FILES = 512;
     private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.(log|sst|blob)");
@@ -59,6 +65,7 @@ public final class Database implements AutoCloseable {
     private final EngineLogger logger = new EngineLogger();
     private final Options options;
     private final RocksDB rocks;
+    private @Nullable WriteBatch reusedBatch;
 
     /**
      * Opens the database, or creates it. Fails if another process has it open. Drops the write-ahead log from its first
@@ -185,13 +192,9 @@ public final class Database implements AutoCloseable {
      * case, and waits for the second.
      */
     synchronized void writeBatch(List<Write> writes, boolean sync) {
-        int batchBytes = BATCH_OVERHEAD_BYTES;
-        for (Write write : writes) {
-            byte[] value = write.value();
-            batchBytes += BATCH_OVERHEAD_BYTES + write.key().length + (value == null ? 0 : value.length);
-        }
-        try (WriteBatch batch = new WriteBatch(batchBytes);
-                WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
+        WriteBatch batch = reusedBatch == null ? new WriteBatch() : reusedBatch;
+        reusedBatch = batch;
+        try (WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
             for (Write write : writes) {
                 byte[] value = write.value();
                 if (value == null) {
@@ -207,6 +210,12 @@ public final class Database implements AutoCloseable {
             }
         } catch (RocksDBException e) {
             throw new StorageException("cannot write to " + directory, e);
+        } finally {
+            if (batch.getDataSize() > MAX_REUSED_BATCH_BYTES) {
+                closeBatch();
+            } else {
+                batch.clear();
+            }
         }
     }
 
@@ -218,6 +227,7 @@ public final class Database implements AutoCloseable {
     @Override
     public synchronized void close() {
         rocks.close();
+        closeBatch();
         closeOptions();
     }
 
@@ -252,6 +262,8 @@ public final class Database implements AutoCloseable {
         Options result = new Options()
                 .setCreateIfMissing(true)
                 .setWriteBufferSize(MEMTABLE_BYTES)
+                .setArenaBlockSize(BUFFER_BYTES)
+                .setWritableFileMaxBufferSize(BUFFER_BYTES)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setLevel0FileNumCompactionTrigger(8)
                 .setTargetFileSizeBase(8 << 20)
@@ -269,6 +281,13 @@ public final class Database implements AutoCloseable {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         return result.setTableFormatConfig(tableConfig);
+    }
+
+    private void closeBatch() {
+        if (reusedBatch != null) {
+            reusedBatch.close();
+            reusedBatch = null;
+        }
     }
 
     private void closeOptions() {
