@@ -117,10 +117,11 @@ public final class JoinFetcher {
         private final int maxEventCount;
         private final long requestMillis;
 
-        /** The time of the request or of the last attempt that brought events, and the room's length then. */
+        /** The time of the request, or the end of the last attempt that brought events. */
         private long progressMillis;
 
-        private int progressLength;
+        /** The peers for whose connection this join, or one before it, has waited in vain since this join's request. */
+        private final Set<Peer> timedOutPeers = new HashSet<>();
 
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
         private final Set<Peer> triedPeers = new HashSet<>();
@@ -167,7 +168,6 @@ public final class JoinFetcher {
         }
 
         private void collectCandidates() {
-            progressLength = getRoomLength();
             RoomReplica replica = replicator.findReplica(roomId);
             Set<Peer> ordered = new LinkedHashSet<>();
             candidateServers.stream()
@@ -183,10 +183,6 @@ public final class JoinFetcher {
 
         private void tryNextCandidate() {
             attemptNumber++;
-            if (getRoomLength() > progressLength) {
-                progressLength = getRoomLength();
-                progressMillis = context.scheduler().getNow();
-            }
             if (isJoined(roomId)) {
                 finishJoin(null);
             } else if (getRoomLength() > maxEventCount) {
@@ -246,8 +242,11 @@ public final class JoinFetcher {
             if (peer.isConnected() && !replicator.openReplica(roomId).isSuspended(peer)) {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 Connection connection = requireNonNull(peer.getConnection());
+                int startLength = getRoomLength();
                 link.getSubscription().fetchForJoin(userId, status -> {
-                    boolean transferBroke = status == null && getRoomLength() > progressLength;
+                    boolean broughtEvents = getRoomLength() > startLength;
+                    progressMillis = broughtEvents ? context.scheduler().getNow() : progressMillis;
+                    boolean transferBroke = status == null && broughtEvents;
                     anyTransferBroke |= transferBroke;
                     if (transferBroke || !connection.isOpen()) {
                         recordUnreached(peer);
@@ -260,10 +259,14 @@ public final class JoinFetcher {
                 });
                 watchProgress(link, attemptNumber, now);
                 watchEvents(link, attemptNumber, 0);
+            } else if (!peer.isConnected() && timedOutPeers.contains(peer)) {
+                recordUnreached(peer);
+                handleStatus(null);
             } else if (now - startMillis
                     > (peer.isUnreachable()
                             ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
                             : CONNECT_TIMEOUT_MILLIS)) {
+                requireNonNull(joinsByRoom.get(roomId)).forEach(join -> join.timedOutPeers.add(peer));
                 recordUnreached(peer);
                 handleStatus(null);
             } else {

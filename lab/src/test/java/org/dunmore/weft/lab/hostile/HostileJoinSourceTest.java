@@ -35,6 +35,17 @@ class HostileJoinSourceTest {
     }
 
     @Test
+    void joinReturnsToANamedServerThatHasBecomeReachable() {
+        CompletableFuture<EventId> secondJoin = simulation.getUser(2).joinRoom(roomId, simulation.getServer(3));
+        simulation.runFor(150_000);
+        assertThat(secondJoin).isNotDone();
+        simulation.getNetwork().healNetwork();
+
+        simulation.runUntil(secondJoin::isDone, Simulation.CONVERGENCE_MILLIS, () -> "the join has no response");
+        assertThat(secondJoin).isCompleted();
+    }
+
+    @Test
     void sendInThatRoomIsRefusedWhileTheJoinWaits() {
         simulation.runFor(1000);
         CompletableFuture<EventId> send = simulation.getUser(2).sendMessage(roomId);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,39 @@ class JoinTest {
         assertThat(joins)
                 .allSatisfy(join ->
                         assertThatThrownBy(() -> join.getNow(null)).cause().hasMessageContaining("is reachable"));
+    }
+
+    /** Each join names the same unreachable server, for which only the first one waits. */
+    @Test
+    void hundredJoinsInASplitFailWithinTwentySeconds() {
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        fixture.splitNetwork(1);
+        simulation.runFor(10_000);
+        List<CompletableFuture<EventId>> joins =
+                Stream.generate(() -> startJoin(fixture)).limit(100).toList();
+        simulation.runFor(20_000);
+
+        assertThat(joins).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    /** The server receives its own removal from server 0 while its join waits for server 2, which is down. */
+    @Test
+    void eventsFromAnotherStreamDoNotExtendTheTimeout() {
+        Simulation threeServers = new Simulation(1, 3);
+        Fixture fixture = Fixture.createFixture(threeServers, 2);
+        fixture.splitNetwork(1);
+        fixture.setJoinRule("invite");
+        EventId kickId = fixture.setMembership(0, 1, "leave");
+        fixture.setMembership(1, 1, "leave");
+        fixture.getServer(2).kill();
+        threeServers.runFor(10_000);
+        CompletableFuture<EventId> join = fixture.getUser(1).joinRoom(fixture.roomId(), fixture.getServer(2));
+        threeServers.runFor(8000);
+        fixture.getNetwork().healNetwork();
+        threeServers.runFor(12_000);
+
+        assertThat(fixture.hasEvent(1, kickId)).isTrue();
+        assertThat(join).isCompletedExceptionally();
     }
 
     @Test
