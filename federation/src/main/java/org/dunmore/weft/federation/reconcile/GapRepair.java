@@ -27,6 +27,7 @@ final class GapRepair {
     // The bytes may be useless, so they hold off another source for a limited time.
     private static final long MAX_DEFERRAL_MILLIS = 50_000;
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
+    private static final long SMALL_GAP_POLL_MILLIS = 1000;
     private static final int LAZY_SPREAD_FACTOR = 2;
     /** A trial puts about 48 KB on the link, so it waits this many times the link's congestion delay longer. */
     private static final int CONGESTED_TRIAL_FACTOR = 40;
@@ -46,6 +47,7 @@ final class GapRepair {
     private long rateBeforeTrial;
     private boolean fastBeforeTrial;
     private long lastBacklogMillis = Scheduler.DISTANT_PAST;
+    private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     private long lastUselessTrialMillis = Scheduler.DISTANT_PAST;
 
     GapRepair(RoomReplica replica, Scheduler scheduler, TransferMeter serverTransfer) {
@@ -56,6 +58,13 @@ final class GapRepair {
 
     void recordChunk(PackChunk chunk, long now) {
         transfer.recordChunk(chunk, now);
+    }
+
+    /** Records a stored pack. A large one that is mostly new shows that a claimed gap exists. */
+    void recordImport(int byteCount, int eventCount, int newCount) {
+        if (byteCount >= TransferMeter.MIN_BULK_PACK_BYTES && 2 * newCount >= eventCount) {
+            lastGapPackMillis = scheduler.getNow();
+        }
     }
 
     long getLastBulkMillis() {
@@ -81,7 +90,14 @@ final class GapRepair {
                             + getCongestionDelayMillis(link, connection, now)
                             + loadDelay
                     : 0;
-            long missingSince = link.announcedTips.getMissingSinceMillis(now, delay, connection);
+            long missingSince = link.announcedTips.getMissingSinceMillis(
+                    now, Math.min(delay, SmallGapCheck.MIN_DELAY_MILLIS), connection);
+            if (missingSince != Scheduler.NEVER
+                    && now - lastGapPackMillis >= SmallGapCheck.MIN_DELAY_MILLIS
+                    && (isBacklogRecent(link, now) || isProgressing(link, now))) {
+                link.smallGapCheck.requestHeads(connection, missingSince, now);
+                nextMillis = Math.min(nextMillis, now + SMALL_GAP_POLL_MILLIS);
+            }
             long dueMillis = Math.max(missingSince + delay, link.getBudget().getSuspendedUntil());
             nextMillis = Math.min(nextMillis, Math.max(dueMillis, now + RoomReplica.BUSY_INTERVAL_MILLIS));
             if (now < dueMillis) {

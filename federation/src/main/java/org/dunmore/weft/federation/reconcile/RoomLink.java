@@ -36,6 +36,7 @@ public final class RoomLink {
 
     final AnnouncedTips announcedTips;
     final RemovalNotice removalNotice;
+    final SmallGapCheck smallGapCheck;
 
     private final RoomReplica replica;
     private final RoomId roomId;
@@ -60,6 +61,7 @@ public final class RoomLink {
         roomId = replica.getRoom().getId();
         announcedTips = new AnnouncedTips(replica.getRoom());
         removalNotice = new RemovalNotice(replica, peer.getName());
+        smallGapCheck = new SmallGapCheck(replica, this);
         advertiser = new LinkAdvertiser(replica, this);
         subscription = new Subscription(replica, this);
         connection = peer.getConnection();
@@ -227,7 +229,9 @@ public final class RoomLink {
                         + source.getResponseCost((long) Head.TYPICAL_BYTES * heads.size());
             }
             case Heads heads -> {
-                return subscription.acceptHeads(heads.heads());
+                smallGapCheck.acceptHeads(heads.heads());
+                replica.wakeSoon();
+                return heads.heads().size() + subscription.acceptHeads(heads.heads());
             }
             case UnknownRoom _ -> {
                 subscription.cancelHeadsRequest();

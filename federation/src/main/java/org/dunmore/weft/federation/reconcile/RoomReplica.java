@@ -308,6 +308,7 @@ public final class RoomReplica {
         }
         int eventCount = PackCodec.readEventCount(bytes);
         link.recordImport(range, eventCount, packImport);
+        repair.recordImport(bytes.length, eventCount, packImport.getNewCount());
 
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);

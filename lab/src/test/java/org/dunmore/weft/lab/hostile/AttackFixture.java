@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,7 +45,13 @@ final class AttackFixture {
 
     /** Starts the servers in two sites, each a half of the indexes. Server 0 creates the room, and all join it. */
     AttackFixture(long seed, int serverCount, List<Attacker> attackers) {
+        this(seed, serverCount, attackers, _ -> {});
+    }
+
+    /** {@code configuration} runs before the servers start. */
+    AttackFixture(long seed, int serverCount, List<Attacker> attackers, Consumer<Simulation> configuration) {
         simulation = new Simulation(seed, serverCount);
+        configuration.accept(simulation);
         simulation
                 .getServers()
                 .forEach(server -> server.setSite(server.getIndex() < serverCount / 2 ? "west" : "east"));
@@ -193,8 +200,9 @@ final class AttackFixture {
                 getHonestServers().stream().map(SimulatedServer::getName).collect(Collectors.toSet());
         for (SimulatedServer server :
                 getHonestServers().stream().filter(SimulatedServer::isRunning).toList()) {
+            Room room = server.findRoom(roomId);
             maxTipCount =
-                    Math.max(maxTipCount, server.getRoom(roomId).getTipIds().size());
+                    Math.max(maxTipCount, room == null ? 0 : room.getTipIds().size());
             server.getNode().getSuspensions().stream()
                     .filter(suspension -> honestNames.contains(suspension.serverName()))
                     .forEach(suspension -> throttledHonestPeers.add(
