@@ -47,6 +47,7 @@ import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
 
 /** One server's federation: its rooms, its peers, and the protocol between them. */
 public final class Node implements Protocol, RoomGateway {
@@ -71,6 +72,7 @@ public final class Node implements Protocol, RoomGateway {
     private final HandOvers handOvers;
     private final DirectOffers directOffers;
     private final RemovalSearch removalSearch;
+    private final DirectorySweep directorySweep;
 
     public Node(
             ServerIdentity identity,
@@ -103,7 +105,7 @@ public final class Node implements Protocol, RoomGateway {
         directOffers = new DirectOffers(context, peers);
         removalSearch = new RemovalSearch(context, peers, replicator);
         peers.publishDescriptor();
-        DirectorySweep.startIfNeeded(context, peers);
+        directorySweep = new DirectorySweep(context, peers, replicator);
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
     }
@@ -331,6 +333,13 @@ public final class Node implements Protocol, RoomGateway {
                 case Offer offer -> {
                     directOffers.answerOffer(connection, offer);
                     replicator.handleMessage(connection, offer);
+                }
+                case RoomProof proof
+                when replicator.findReplica(proof.roomId()) == null -> {
+                    // Throws unless the proof is valid.
+                    long cost = replicator.handleMessage(connection, proof);
+                    directorySweep.addLostRoom(proof.roomId());
+                    return cost;
                 }
                 case RoomMessage roomMessage -> {
                     return replicator.handleMessage(connection, roomMessage);

@@ -70,7 +70,8 @@ final class BridgeFinder {
         if (bridge != null && (bridge.isConnected() || !isGapArriving(now))) {
             dialer.renewDemand(bridge, Dialer.Demand.CONNECT);
         }
-        return presence.getAbsences().isEmpty() ? probeStaleFailures(now) : now + POLL_MILLIS;
+        return Math.min(
+                probeStaleFailures(now), presence.getAbsences().isEmpty() ? Scheduler.NEVER : now + POLL_MILLIS);
     }
 
     /** Returns whether another server has found a source for this side, whose gap should cross the link alone. */
@@ -85,6 +86,7 @@ final class BridgeFinder {
         }
         List<Peer> failed = replica.getMembers().stream()
                 .filter(member -> member.isUnreachable()
+                        && !presence.getAbsences().containsKey(member)
                         && !member.isMetered()
                         && !member.getAddresses().isEmpty())
                 .toList();

@@ -3,40 +3,81 @@ package org.dunmore.weft.federation.fanout;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /**
- * Nobody can dial a server behind NAT to return its rooms, so with an empty disk it connects to every server once. A
- * server that does not answer is retried within the budget for probes.
+ * Connects to every server once, so that the members of lost rooms announce them. A server that does not answer is retried
+ * within the budget for probes.
+ *
+ * <p>A server behind NAT with an empty disk needs that because nobody can dial it. Any server needs it if a peer proves that
+ * it has lost a room and then withholds the room, since that peer can also tell the members that it is present.
  */
 public final class DirectorySweep {
     private static final long INTERVAL_MILLIS = 500;
 
+    /** A lost room causes a sweep after this long without part of a large gap in any room. */
+    private static final long RECOVERY_TIMEOUT_MILLIS = 8000;
+
     private final NodeContext context;
     private final PeerManager peers;
+    private final Replicator replicator;
+    private final Alarm alarm;
+    private final boolean emptyBehindNat;
+    private final Set<RoomId> lostRoomIds = new HashSet<>();
     private final Set<Peer> dialedPeers = new HashSet<>();
     private final Set<Peer> reachedPeers = new HashSet<>();
 
-    private DirectorySweep(NodeContext context, PeerManager peers) {
+    public DirectorySweep(NodeContext context, PeerManager peers, Replicator replicator) {
         this.context = context;
         this.peers = peers;
+        this.replicator = replicator;
+        alarm = new Alarm(context.scheduler(), this::advanceSweep);
+        emptyBehindNat =
+                context.settings().isBehindNat() && context.rooms().getRooms().isEmpty();
+        if (emptyBehindNat) {
+            alarm.wakeNow();
+        }
     }
 
-    /** Starts a sweep if this server has no address and no room. */
-    public static void startIfNeeded(NodeContext context, PeerManager peers) {
-        if (context.settings().isBehindNat() && context.rooms().getRooms().isEmpty()) {
-            new DirectorySweep(context, peers).dialNextPeer();
+    /** Records that a peer has shown an event of this server in a room that it does not hold. */
+    public void addLostRoom(RoomId roomId) {
+        lostRoomIds.add(roomId);
+        alarm.wakeAfter(RECOVERY_TIMEOUT_MILLIS);
+    }
+
+    private void advanceSweep() {
+        lostRoomIds.removeIf(this::holdsOwnEvent);
+        if (!emptyBehindNat && lostRoomIds.isEmpty()) {
+            return;
         }
+        if (!emptyBehindNat
+                && context.scheduler().getNow() - replicator.getLastBulkMillis() < RECOVERY_TIMEOUT_MILLIS) {
+            alarm.wakeAfter(INTERVAL_MILLIS);
+        } else {
+            dialNextPeer();
+        }
+    }
+
+    private boolean holdsOwnEvent(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        return room != null
+                && room.getChains().getOrigins().stream()
+                        .anyMatch(origin -> origin.getCertificate().name().equals(context.getServerName()));
     }
 
     private void dialNextPeer() {
         peers.getConnections().forEach(connection -> reachedPeers.add(connection.getPeer()));
         List<Peer> remaining = peers.getDirectory().getPeers().stream()
-                .filter(peer ->
-                        !reachedPeers.contains(peer) && !peer.getAddresses().isEmpty())
+                .filter(peer -> !reachedPeers.contains(peer)
+                        && !peer.getAddresses().isEmpty()
+                        && !peer.getName().equals(context.getServerName()))
                 .toList();
         remaining.stream()
                 .filter(dialedPeers::contains)
@@ -50,7 +91,7 @@ public final class DirectorySweep {
                 });
         if (!remaining.isEmpty()
                 || reachedPeers.size() <= context.settings().seeds().size()) {
-            context.scheduler().scheduleAction(context.scheduler().getNow() + INTERVAL_MILLIS, this::dialNextPeer);
+            alarm.wakeAfter(INTERVAL_MILLIS);
         }
     }
 }

@@ -35,8 +35,11 @@ public final class HandOvers {
     /** Each time that this passes without enough receipts, one more member is asked. */
     private static final long ESCALATION_MILLIS = 3000;
 
-    /** A hostile member may confirm events and withhold them. A joined server repairs that; one that has left cannot. */
-    private static final int HOLDERS_AFTER_LEAVING = 3;
+    /** A hostile member may confirm events and withhold them, and the others would never look for this server. */
+    private static final int REQUIRED_HOLDER_COUNT = 3;
+
+    /** After a join's first receipt, the tree has this long to deliver it, so that further offers rarely cause a fetch. */
+    private static final long JOIN_SPREAD_MILLIS = 10_000;
 
     /** The offers on one connection. */
     private static final class Exchange {
@@ -51,8 +54,8 @@ public final class HandOvers {
     private static final class Task {
         final RoomReplica replica;
         final List<EventId> eventIds;
-        final int requiredCount;
-        final long startMillis;
+        final boolean joined;
+        long startMillis;
         final Set<Peer> holders = new HashSet<>();
         final Map<Connection, Exchange> exchanges = new LinkedHashMap<>();
         boolean durable;
@@ -61,7 +64,7 @@ public final class HandOvers {
             this.replica = replica;
             this.eventIds = eventIds;
             this.startMillis = startMillis;
-            requiredCount = replica.isJoined() ? 1 : HOLDERS_AFTER_LEAVING;
+            joined = replica.isJoined();
         }
 
         byte[] getKey() {
@@ -119,6 +122,9 @@ public final class HandOvers {
             exchange.unconfirmedIds.remove(receipt.eventId());
             if (exchange.unconfirmedIds.isEmpty()) {
                 task.exchanges.remove(connection);
+                if (task.joined && task.holders.isEmpty()) {
+                    task.startMillis = context.scheduler().getNow() + JOIN_SPREAD_MILLIS;
+                }
                 task.holders.add(connection.getPeer());
                 alarm.wakeNow();
             }
@@ -134,11 +140,13 @@ public final class HandOvers {
             if (!task.durable || (members.isEmpty() && task.holders.isEmpty())) {
                 continue;
             }
-            if (members.isEmpty() || task.holders.size() >= task.requiredCount) {
+            if (members.isEmpty() || task.holders.size() >= REQUIRED_HOLDER_COUNT) {
                 tasks.remove(task.replica.getRoom().getId());
-                if (task.requiredCount == HOLDERS_AFTER_LEAVING) {
+                if (!task.joined) {
                     context.store().put(task.getKey(), task.computeDigest());
                 }
+            } else if (now < task.startMillis) {
+                alarm.wakeAt(task.startMillis);
             } else {
                 openExchanges(task, members, now);
                 sendOffers(task, now);
@@ -150,7 +158,8 @@ public final class HandOvers {
     /** Uses the connected members first. Beyond them it dials one at a time, and probes those that did not answer. */
     private void openExchanges(Task task, List<Peer> members, long now) {
         task.exchanges.keySet().removeIf(connection -> !connection.isOpen());
-        long exchangeCount = task.requiredCount - task.holders.size() + (now - task.startMillis) / ESCALATION_MILLIS;
+        long exchangeCount = (task.joined && task.holders.isEmpty() ? 1 : REQUIRED_HOLDER_COUNT - task.holders.size())
+                + (now - task.startMillis) / ESCALATION_MILLIS;
         for (Peer member : members) {
             Connection connection = member.getConnection();
             if (connection != null && task.exchanges.size() < exchangeCount) {
@@ -158,10 +167,12 @@ public final class HandOvers {
             }
         }
         if (task.exchanges.size() < exchangeCount) {
+            Dialer.Demand connect =
+                    task.joined && !task.holders.isEmpty() ? Dialer.Demand.LAZY_CONNECT : Dialer.Demand.CONNECT;
             members.stream()
                     .filter(member -> !member.isConnected() && !member.isUnreachable())
                     .findFirst()
-                    .ifPresent(member -> peers.getDialer().renewDemand(member, Dialer.Demand.CONNECT));
+                    .ifPresent(member -> peers.getDialer().renewDemand(member, connect));
             Dialer.Demand probe = task.holders.isEmpty() ? Dialer.Demand.PARENT_PROBE : Dialer.Demand.PROBE;
             members.stream()
                     .filter(Peer::isUnreachable)

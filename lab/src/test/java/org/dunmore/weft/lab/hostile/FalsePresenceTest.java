@@ -1,0 +1,67 @@
+package org.dunmore.weft.lab.hostile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.dunmore.weft.lab.simulator.SimulatedUser;
+import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Server 1 withholds and claims to reach every member, so that no honest member looks for a missing one. */
+class FalsePresenceTest {
+    private static final int LAST_INDEX = 3;
+
+    @Test
+    void wipedMeteredServerFindsAnHonestMember() {
+        AttackFixture fixture = createFixture();
+        Simulation simulation = fixture.simulation;
+        SimulatedServer wiped = simulation.getServer(LAST_INDEX);
+        wiped.kill();
+        wiped.setMetered(true);
+        wiped.setSeeds(simulation.selectServers(1));
+        wiped.start();
+        fixture.startAttacks();
+        simulation.runFor(200_000);
+
+        wiped.kill();
+        wiped.wipeDisk();
+        wiped.start();
+
+        simulation.awaitConvergence(fixture.roomId, fixture.getHonestServers());
+    }
+
+    /** The honest members regard the server as having left, and the split outlasts its audits. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3})
+    void rejoinThatOnlyTheHostileMemberConfirmedReachesTheOthers(int index) {
+        AttackFixture fixture = createFixture();
+        Simulation simulation = fixture.simulation;
+        SimulatedUser user = simulation.getUser(index);
+        simulation.awaitResult(user.leaveRoom(fixture.roomId));
+        simulation.runFor(5000);
+        fixture.startAttacks();
+        simulation.runFor(1000);
+        simulation
+                .getNetwork()
+                .cutGroups(
+                        List.of(user.server()),
+                        fixture.getHonestServers().stream()
+                                .filter(server -> server.getIndex() != index)
+                                .toList());
+        simulation.awaitResult(user.joinRoom(fixture.roomId, simulation.getServer(1)));
+        simulation.runFor(100_000);
+        assertThat(simulation.hasConverged(fixture.roomId, fixture.getHonestServers()))
+                .isFalse();
+
+        simulation.getNetwork().healNetwork();
+
+        simulation.awaitConvergence(fixture.roomId, fixture.getHonestServers());
+    }
+
+    private static AttackFixture createFixture() {
+        return new AttackFixture(1, LAST_INDEX + 1, List.of(new AttackFixture.Attacker(1, Behavior.WITHHOLD)));
+    }
+}
