@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.RoomGateway;
@@ -25,6 +24,7 @@ import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.storage.StorageException;
 import org.dunmore.weft.server.transport.FederationTls;
+import org.dunmore.weft.server.transport.LoadSampler;
 import org.dunmore.weft.server.transport.PollInterval;
 import org.dunmore.weft.server.transport.PollingGateway;
 import org.dunmore.weft.server.transport.ProtocolDriver;
@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
 /** Wires the database, the federation protocol and the HTTP APIs to one event loop. */
 final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
-    private static final int CATCH_UP_CHECK_MILLIS = 250;
 
     private final ServerSetup setup;
     private final ProtocolDecorator decorator;
@@ -146,11 +145,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer::abortCommits);
         driver = newDriver;
         newDriver.requestPoll();
-        var _ = eventLoop.scheduleWithFixedDelay(
-                () -> pollInterval.setCatchingUp(node.getCatchUpState() != RoomGateway.CatchUpState.NONE),
-                CATCH_UP_CHECK_MILLIS,
-                CATCH_UP_CHECK_MILLIS,
-                TimeUnit.MILLISECONDS);
+        new LoadSampler(eventLoop, pollInterval, () -> node.getCatchUpState() != RoomGateway.CatchUpState.NONE)
+                .startSampling();
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);
         }

@@ -16,7 +16,6 @@ final class PacedIoHandler implements IoHandler {
     private final PollInterval interval;
     private volatile @Nullable Thread loopThread;
     private long lastPollNanos = System.nanoTime();
-    private long idleNanos;
 
     PacedIoHandler(IoHandler delegate, PollInterval interval) {
         this.delegate = delegate;
@@ -25,28 +24,14 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        long nextPollNanos = lastPollNanos + interval.getNanos();
-        long now = System.nanoTime();
-        if (nextPollNanos - now > 0) {
-            if (!context.canBlock()) {
-                return 0;
-            }
-            LockSupport.parkNanos(nextPollNanos - now);
-            long wakeNanos = System.nanoTime();
-            // A sleep that ends late has waited for the core, which is not idle time.
-            idleNanos += Math.min(wakeNanos - now, nextPollNanos - now);
-            if (nextPollNanos - wakeNanos > 0) {
-                return 0;
-            }
-            now = wakeNanos;
+        if (getRemainingNanos() > 0 && context.canBlock()) {
+            LockSupport.parkNanos(getRemainingNanos());
         }
-        TimingContext timing = new TimingContext(context);
-        int handledCount = delegate.run(timing);
-        long pollNanos = System.nanoTime() - timing.activeNanos;
-        interval.recordPeriod(pollNanos - lastPollNanos, idleNanos + pollNanos - now);
-        lastPollNanos = pollNanos;
-        idleNanos = 0;
-        return handledCount;
+        if (getRemainingNanos() > 0) {
+            return 0;
+        }
+        lastPollNanos = System.nanoTime();
+        return delegate.run(context);
     }
 
     @Override
@@ -83,38 +68,7 @@ final class PacedIoHandler implements IoHandler {
         return delegate.isCompatible(handleType);
     }
 
-    /** Learns how much of a poll was spent in the channels' handlers. The rest was the wait for input. */
-    private static final class TimingContext implements IoHandlerContext {
-        private final IoHandlerContext delegate;
-        long activeNanos;
-
-        TimingContext(IoHandlerContext delegate) {
-            this.delegate = delegate;
-        }
-
-        @Override
-        public boolean canBlock() {
-            return delegate.canBlock();
-        }
-
-        @Override
-        public long delayNanos(long currentTimeNanos) {
-            return delegate.delayNanos(currentTimeNanos);
-        }
-
-        @Override
-        public long deadlineNanos() {
-            return delegate.deadlineNanos();
-        }
-
-        @Override
-        public boolean shouldReportActiveIoTime() {
-            return true;
-        }
-
-        @Override
-        public void reportActiveIoTime(long activeNanos) {
-            this.activeNanos = activeNanos;
-        }
+    private long getRemainingNanos() {
+        return lastPollNanos + interval.getNanos() - System.nanoTime();
     }
 }

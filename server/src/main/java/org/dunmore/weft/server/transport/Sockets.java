@@ -26,7 +26,6 @@ public final class Sockets {
         return createEventLoop(new PollInterval());
     }
 
-    /** The loop keeps {@code pollInterval} up to date. */
     public static EventLoop createEventLoop(PollInterval pollInterval) {
         IoEventLoopGroup group = new MultiThreadIoEventLoopGroup(
                 1,

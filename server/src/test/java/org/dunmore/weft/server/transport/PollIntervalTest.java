@@ -1,34 +1,60 @@
 package org.dunmore.weft.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PollIntervalTest implements IoHandlerContext {
-    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
     private final PollInterval interval = new PollInterval();
     private boolean hasTasks;
     private int pollCount;
 
     @Test
-    void followsUtilizationAndCatchUpState() {
-        assertThat(interval.getNanos()).isZero();
-        recordUtilization(0.75);
-        assertThat(interval.getNanos()).isCloseTo(PollInterval.MAX_NANOS / 2, within(10L));
-        recordUtilization(0.5);
-        assertThat(interval.getNanos()).isCloseTo(0, within(10L));
-        interval.setCatchingUp(true);
-        assertThat(interval.getNanos()).isCloseTo(PollInterval.MAX_CATCH_UP_NANOS / 2, within(10L));
-        recordUtilization(1);
-        assertThat(interval.getNanos()).isCloseTo(PollInterval.MAX_CATCH_UP_NANOS, within(10L));
-        recordUtilization(0);
-        assertThat(interval.getNanos()).isZero();
+    void growsWithUtilizationAndInCatchUp() {
+        assertThat(sampleMillis(0.6, 0, false)).isZero();
+        assertThat(sampleMillis(0.7, 0.1, false)).isEqualTo(2);
+        assertThat(sampleMillis(0.8, 0.2, false)).isEqualTo(4);
+        assertThat(sampleMillis(0.5, 0, true)).isEqualTo(15);
+        assertThat(sampleMillis(1, 0, true)).isEqualTo(30);
+        assertThat(sampleMillis(0, 0, true)).isZero();
+    }
+
+    @Test
+    void growsOnlyWithSustainedStarvation() {
+        assertThat(sampleMillis(0.1, 0.9, false)).isEqualTo(4);
+        for (int index = 0; index < 40; index++) {
+            interval.recordSample(0.1, 0.9, false);
+        }
+        assertThat(sampleMillis(0.1, 0.9, false)).isEqualTo(55);
+        for (int index = 0; index < 3; index++) {
+            interval.recordSample(0.1, 0, false);
+        }
+        assertThat(sampleMillis(0.1, 0, false)).isZero();
+    }
+
+    @Test
+    @Timeout(60)
+    void samplerNoticesWorkOfTheEventLoop() {
+        EventLoop eventLoop = Sockets.createEventLoop(interval);
+        try {
+            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true)::startSampling);
+            long nanos = 0;
+            while (nanos == 0) {
+                nanos = eventLoop
+                        .submit(interval::getNanos)
+                        .syncUninterruptibly()
+                        .getNow();
+            }
+            assertThat(nanos).isBetween(1L, TimeUnit.MILLISECONDS.toNanos(90));
+        } finally {
+            Sockets.stopEventLoop(eventLoop);
+        }
     }
 
     @Test
@@ -39,18 +65,16 @@ class PollIntervalTest implements IoHandlerContext {
 
     @Test
     void busyLoopPollsOnlyAfterTheInterval() {
-        interval.setCatchingUp(true);
+        interval.recordSample(1, 0, true);
         for (boolean pendingTasks : new boolean[] {false, true}) {
-            recordUtilization(1);
             hasTasks = pendingTasks;
             pollCount = 0;
-            long intervalNanos = interval.getNanos();
             long startNanos = System.nanoTime();
             IoHandler handler = createHandler();
             while (pollCount == 0) {
                 handler.run(this);
             }
-            assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(intervalNanos);
+            assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(interval.getNanos());
         }
     }
 
@@ -69,10 +93,9 @@ class PollIntervalTest implements IoHandlerContext {
         return -1;
     }
 
-    private void recordUtilization(double utilization) {
-        for (int index = 0; index < 1000; index++) {
-            interval.recordPeriod(PERIOD_NANOS, (long) ((1 - utilization) * PERIOD_NANOS));
-        }
+    private long sampleMillis(double runShare, double waitShare, boolean catchingUp) {
+        interval.recordSample(runShare, waitShare, catchingUp);
+        return Math.round(interval.getNanos() / 1e6);
     }
 
     private IoHandler createHandler() {

@@ -1,0 +1,64 @@
+package org.dunmore.weft.server.transport;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds a {@link PollInterval} with the kernel's scheduling statistics of the event loop's thread. */
+public final class LoadSampler {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadSampler.class);
+    private static final int PERIOD_MILLIS = 250;
+
+    /** Starts with the nanoseconds that the thread has run, and those that it has waited for a core. */
+    private static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
+
+    private final EventLoop eventLoop;
+    private final PollInterval interval;
+    private final BooleanSupplier catchingUp;
+
+    private record Sample(long timeNanos, long runNanos, long waitNanos) {}
+
+    public LoadSampler(EventLoop eventLoop, PollInterval interval, BooleanSupplier catchingUp) {
+        this.eventLoop = eventLoop;
+        this.interval = interval;
+        this.catchingUp = catchingUp;
+    }
+
+    /** Samples until the event loop stops. Call it on that loop. */
+    public void startSampling() {
+        try {
+            scheduleSample(readSample());
+        } catch (IOException e) {
+            LOG.warn("cannot read {}, so the server will not batch its work under load", STATISTICS_FILE);
+        }
+    }
+
+    private void scheduleSample(Sample previous) {
+        var _ = eventLoop.schedule(() -> recordSample(previous), PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void recordSample(Sample previous) {
+        Sample sample = previous;
+        try {
+            sample = readSample();
+            double periodNanos = (double) (sample.timeNanos - previous.timeNanos);
+            interval.recordSample(
+                    (sample.runNanos - previous.runNanos) / periodNanos,
+                    (sample.waitNanos - previous.waitNanos) / periodNanos,
+                    catchingUp.getAsBoolean());
+        } catch (IOException e) {
+            // The process has no free file descriptor. The next sample covers this period too.
+        }
+        scheduleSample(sample);
+    }
+
+    private static Sample readSample() throws IOException {
+        String[] fields = Files.readString(STATISTICS_FILE).split(" ", -1);
+        return new Sample(System.nanoTime(), Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    }
+}
