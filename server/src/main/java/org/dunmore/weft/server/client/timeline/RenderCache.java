@@ -20,7 +20,8 @@ final class RenderCache {
     /** The record, its strings and the array header. */
     private static final int EVENT_OVERHEAD_BYTES = 192;
 
-    private final SizedCache<Entry> entries;
+    private final int maxBytes;
+    private SizedCache<Entry> entries;
 
     /** A chunk grows, and {@link SizedCache} needs the size at which it was added. */
     private record Entry(Chunk chunk, int byteCount) {}
@@ -38,6 +39,11 @@ final class RenderCache {
     }
 
     RenderCache(int maxBytes) {
+        this.maxBytes = maxBytes;
+        entries = new SizedCache<>(maxBytes, Entry::byteCount);
+    }
+
+    void clear() {
         entries = new SizedCache<>(maxBytes, Entry::byteCount);
     }
 

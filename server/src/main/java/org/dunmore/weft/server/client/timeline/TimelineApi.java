@@ -22,6 +22,9 @@ public final class TimelineApi {
     /** Much longer than a heal, so that the two seldom coincide. */
     private static final int INDEX_PERIOD_SECONDS = 60;
 
+    /** All waiting clients read a live event well within this time. Kept longer, it would be promoted. */
+    private static final int PAGE_CACHE_MILLIS = 250;
+
     private final TimelineServices services;
     private final SyncEndpoint sync;
 
@@ -43,6 +46,9 @@ public final class TimelineApi {
                 workQueue);
         sync = new SyncEndpoint(services, context.eventLoop(), context.pollInterval(), context.time());
 
+        var _ = context.eventLoop()
+                .scheduleWithFixedDelay(
+                        services.pageCache()::clear, PAGE_CACHE_MILLIS, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
         AutoSealer.startPolling(context, services.views());
 
         var _ = context.eventLoop()
