@@ -2,6 +2,8 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 
 /** The rooms whose current state has a member event of each local user. It follows state changes on demand. */
 public final class MembershipIndex {
@@ -24,6 +27,7 @@ public final class MembershipIndex {
     private final Consumer<String> changeListener;
     private final Map<String, Set<Room>> roomsByUser = new HashMap<>();
     private final Int2ObjectMap<RoomState> indexedStates = new Int2ObjectOpenHashMap<>();
+    private final Int2IntMap indexedFrontiers = new Int2IntOpenHashMap();
     private final Set<Room> changedRooms = new LinkedHashSet<>();
 
     /** {@code changeListener} receives each local user whose member event {@link #updateIndex} finds changed. */
@@ -31,7 +35,17 @@ public final class MembershipIndex {
         this.serverName = rooms.getServerName();
         this.changeListener = changeListener;
         changedRooms.addAll(rooms.getRooms());
-        rooms.addAppendListener(changedRooms::add);
+        rooms.addAppendListener(room -> {
+            if (room.getCurrentFrontier()
+                    != indexedFrontiers.getOrDefault(room.getNumber(), StateGraph.EMPTY_FRONTIER)) {
+                changedRooms.add(room);
+            }
+        });
+    }
+
+    /** Returns whether {@link #updateIndex} has work, which messages alone never cause. */
+    public boolean isStale() {
+        return !changedRooms.isEmpty();
     }
 
     public List<Room> getRooms(String userId) {
@@ -58,6 +72,7 @@ public final class MembershipIndex {
                         }
                     });
             indexedStates.put(room.getNumber(), state);
+            indexedFrontiers.put(room.getNumber(), room.getCurrentFrontier());
         }
         changedRooms.clear();
     }

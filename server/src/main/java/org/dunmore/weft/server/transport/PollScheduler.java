@@ -34,9 +34,12 @@ final class PollScheduler {
     }
 
     private void runPoll() {
-        requested = false;
         polling = true;
-        long delayMillis = Math.min(poll.getAsLong(), MAX_DELAY_MILLIS);
+        long delayMillis = callPoll();
+        if (requested && delayMillis > 0) {
+            // A poll's own writes request another, which seldom finds work and is not worth a pass over the sockets.
+            delayMillis = callPoll();
+        }
         polling = false;
         if (eventLoop.isShuttingDown()) {
             return;
@@ -48,6 +51,11 @@ final class PollScheduler {
         } else {
             ensureTimer(delayMillis);
         }
+    }
+
+    private long callPoll() {
+        requested = false;
+        return Math.min(poll.getAsLong(), MAX_DELAY_MILLIS);
     }
 
     /** Keeps an earlier timer, because an early poll costs less than a new timer after every poll. */

@@ -113,7 +113,7 @@ final class SyncRegistry {
         if (syncRoom != null) {
             syncRoom.wakeSubscribers();
         }
-        if (!membershipUpdateQueued && !usersById.isEmpty()) {
+        if (memberships.isStale() && !membershipUpdateQueued && !usersById.isEmpty()) {
             membershipUpdateQueued = true;
             workQueue.addLiveTask(() -> {
                 membershipUpdateQueued = false;
