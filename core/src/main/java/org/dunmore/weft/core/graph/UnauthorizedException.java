@@ -5,6 +5,6 @@ public final class UnauthorizedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public UnauthorizedException(String message) {
-        super(message);
+        super(message, null, false, false);
     }
 }

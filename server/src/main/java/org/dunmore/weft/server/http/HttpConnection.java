@@ -211,14 +211,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 exchange.head,
                 exchange.body.toByteArray(),
                 channel.remoteAddress().getAddress());
-        ResponseEncoder.Format newFormat = new ResponseEncoder.Format(
+        format = new ResponseEncoder.Format(
                 request.getResponseCoding(),
                 exchange.keepAlive,
                 !exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_0),
                 request.getMethod().equals("HEAD"));
-        if (!newFormat.equals(format)) {
-            format = newFormat;
-        }
         inProgress = true;
         awaitingHandler = true;
         requestBytes = exchange.headBytes + exchange.body.size();

@@ -115,7 +115,8 @@ public final class Router {
 
     private static String decodeSegment(String segment) {
         try {
-            return Request.decodeUtf8(URLDecoder.decode(segment.replace("+", "%2B"), ISO_8859_1));
+            return Request.decodeUtf8(
+                    segment.indexOf('%') < 0 ? segment : URLDecoder.decode(segment.replace("+", "%2B"), ISO_8859_1));
         } catch (IllegalArgumentException e) {
             throw MatrixException.createInvalidParameterError("the path has an invalid percent-encoding");
         }

@@ -29,7 +29,9 @@ final class SyncBatch {
     /** The usual size of the JSON around the events of a room, and around the rooms. */
     private static final int ENVELOPE_BYTES = 256;
 
-    private static final int MAX_INITIAL_BUFFER_BYTES = 16 << 10;
+    /** Most bytes of a backlog are in chunks, which do not pass through the buffer. */
+    private static final int MAX_BACKLOG_BUFFER_BYTES = 16 << 10;
+
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final Comparator<Page> BACKLOG_ORDER = Comparator.comparingInt(Page::countBacklog);
@@ -142,7 +144,8 @@ final class SyncBatch {
                 options.coding(),
                 tokenText.length()
                         + ENVELOPE_BYTES * (1 + joinedRooms.size())
-                        + Math.min(byteCount, MAX_INITIAL_BUFFER_BYTES));
+                        + Math.min(
+                                byteCount + byteCount / 64, hasBacklog ? MAX_BACKLOG_BUFFER_BYTES : Integer.MAX_VALUE));
         JsonOutput output = syncOutput.getJson().beginObject();
         output.writeString("next_batch", tokenText).writeEvents("account_data", accountData);
         output.beginObject("rooms").beginObject("join");
