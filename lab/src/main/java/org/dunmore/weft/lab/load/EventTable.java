@@ -2,11 +2,9 @@ package org.dunmore.weft.lab.load;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -54,32 +52,22 @@ public final class EventTable {
             String type,
             long scheduledMicros) {}
 
-    /** Lets a copy of an event be recognized without a parser or a lock. The fingerprint verifies it. */
-    private static final class Hint {
-        final long fingerprint;
-        final int unsignedOffset;
-        final Entry entry;
-
-        /** The event that last followed this one. Servers log a gap in nearly one order, so it is tried first. */
-        @Nullable
-        Hint successor;
-
-        Hint(long fingerprint, int unsignedOffset, Entry entry) {
-            this.fingerprint = fingerprint;
-            this.unsignedOffset = unsignedOffset;
-            this.entry = entry;
-        }
-    }
-
-    /** By a hash of an event's first bytes. Threads race on it, which is safe because what identifies an event is final. */
-    private final @Nullable Hint[] hints = new Hint[HINT_COUNT];
+    /**
+     * Row indexes by a hash of an event's first bytes, which let a copy be recognized without a parser or a lock. Threads
+     * race on it, which is safe because the fingerprint verifies a hint.
+     */
+    private final int[] hints = new int[HINT_COUNT];
 
     private final RecordFile file;
     private final Map<String, Integer> serverIndexes;
     private final BiPredicate<String, String> mayBeHidden;
-    private final List<Entry> entries = new ArrayList<>();
-    private final Long2ObjectOpenHashMap<Entry> entriesByFingerprint = new Long2ObjectOpenHashMap<>();
-    private final Map<EventId, Entry> entriesById = new HashMap<>();
+    private final EventRows rows = new EventRows();
+
+    /** The first rendering of each ID, under the first free key from the ID's leading word on. */
+    private final Long2IntOpenHashMap firstIndexes = new Long2IntOpenHashMap();
+
+    /** The other renderings, by fingerprint. */
+    private final Long2IntOpenHashMap laterIndexes = new Long2IntOpenHashMap();
 
     /** {@code mayBeHidden} takes a sender and an event type. */
     public EventTable(RecordFile file, Map<String, Integer> serverIndexes, BiPredicate<String, String> mayBeHidden) {
@@ -96,17 +84,16 @@ public final class EventTable {
         Fingerprinter fingerprinter = new Fingerprinter();
         List<Entry> result = new ArrayList<>();
         if (body.peekByte() != ']') {
-            Hint previous = null;
+            int previous = EventRows.NONE;
             do {
-                Hint predicted = previous == null ? null : previous.successor;
-                Hint hint = predicted != null && skipKnownEvent(body, predicted, fingerprinter)
-                        ? predicted
-                        : readEvent(body, fingerprinter);
-                if (previous != null && !hint.equals(predicted)) {
-                    previous.successor = hint;
+                // Servers log a gap in nearly one order.
+                int predicted = previous == EventRows.NONE ? EventRows.NONE : rows.getSuccessor(previous);
+                int index = skipKnownEvent(body, predicted, fingerprinter) ? predicted : readEvent(body, fingerprinter);
+                if (previous != EventRows.NONE && index != predicted) {
+                    rows.setSuccessor(previous, index);
                 }
-                result.add(hint.entry);
-                previous = hint;
+                result.add(rows.getEntry(index));
+                previous = index;
             } while (body.skipComma());
         }
         if (body.peekByte() != ']') {
@@ -116,17 +103,25 @@ public final class EventTable {
         return result;
     }
 
-    synchronized List<Entry> getEntries(IntList indexes) {
-        return indexes.intStream().mapToObj(entries::get).toList();
+    Entry getEntry(int index) {
+        return rows.getEntry(index);
     }
 
     /** Returns the line of the first rendering of {@code id}, or -1. */
     synchronized int findFirstIndex(EventId id) {
-        Entry entry = entriesById.get(id);
-        return entry == null ? -1 : entry.index;
+        return firstIndexes.getOrDefault(findKey(id), EventRows.NONE);
     }
 
-    private Hint readEvent(ResponseBody body, Fingerprinter fingerprinter) {
+    private long findKey(EventId id) {
+        long key = id.getLeadingWord();
+        while (firstIndexes.containsKey(key)
+                && !rows.getEntry(firstIndexes.get(key)).id.equals(id)) {
+            key++;
+        }
+        return key;
+    }
+
+    private int readEvent(ResponseBody body, Fingerprinter fingerprinter) {
         if (body.peekByte() != '{') {
             throw new IllegalArgumentException("expected an event object at offset " + body.offset);
         }
@@ -134,29 +129,29 @@ public final class EventTable {
         int start = body.offset;
         fingerprinter.addBytes(json, start, Math.min(start + HASHED_BYTES, body.length));
         int hintIndex = (int) fingerprinter.takeFingerprint() & (HINT_COUNT - 1);
-        Hint hint = hints[hintIndex];
-        if (hint == null || !skipKnownEvent(body, hint, fingerprinter)) {
+        int index = hints[hintIndex];
+        if (!skipKnownEvent(body, index, fingerprinter)) {
             Span span = parseSpan(json, start, body.length, fingerprinter);
-            hint = new Hint(span.fingerprint, span.unsignedOffset, internEvent(span, json));
-            hints[hintIndex] = hint;
+            index = internEvent(span, json);
+            hints[hintIndex] = index;
             body.offset = span.end;
         }
-        return hint;
+        return index;
     }
 
-    /** Consumes the next event of {@code body} if it is that of {@code hint}. */
-    private static boolean skipKnownEvent(ResponseBody body, Hint hint, Fingerprinter fingerprinter) {
-        if (body.peekByte() != '{') {
+    /** Consumes the next event of {@code body} if it is that of the row at {@code index}, which may not exist. */
+    private boolean skipKnownEvent(ResponseBody body, int index, Fingerprinter fingerprinter) {
+        if (index == EventRows.NONE || index >= rows.getCount() || body.peekByte() != '{') {
             return false;
         }
-        int unsignedStart = body.offset + hint.unsignedOffset;
+        int unsignedStart = body.offset + rows.getUnsignedOffset(index);
         int end = UsualUnsigned.findEventEnd(body.json, unsignedStart);
         if (end < 0 || end > body.length) {
             return false;
         }
         fingerprinter.addBytes(body.json, body.offset, unsignedStart);
         fingerprinter.addBytes(body.json, end - 1, end);
-        boolean matches = fingerprinter.takeFingerprint() == hint.fingerprint;
+        boolean matches = fingerprinter.takeFingerprint() == rows.getFingerprint(index);
         body.offset = matches ? end : body.offset;
         return matches;
     }
@@ -217,12 +212,7 @@ public final class EventTable {
         return (int) parser.currentLocation().getByteOffset();
     }
 
-    private synchronized Entry internEvent(Span span, byte[] json) {
-        Entry entry = entriesByFingerprint.get(span.fingerprint);
-        return entry != null ? entry : addEntry(span, json);
-    }
-
-    private Entry addEntry(Span span, byte[] json) {
+    private int internEvent(Span span, byte[] json) {
         byte[] line = Arrays.copyOfRange(json, span.start, span.end);
         for (int offset = 0; offset < line.length; offset++) {
             // A raw line break in JSON can only be white space.
@@ -232,20 +222,26 @@ public final class EventTable {
         }
         EventId id = EventId.parse(requireNonNull(span.eventId, "the event has no string event_id"));
         String sender = requireNonNull(span.sender, "the event has no string sender");
-        int firstIndex = findFirstIndex(id);
-        Entry entry = new Entry(
-                entries.size(),
-                firstIndex < 0 ? entries.size() : firstIndex,
-                id,
-                mayBeHidden.test(sender, span.type)
-                        ? -1
-                        : serverIndexes.getOrDefault(Identifiers.getServerName(sender), -1),
-                span.scheduledMicros);
-        file.writeLine(line);
-        entries.add(entry);
-        entriesByFingerprint.put(span.fingerprint, entry);
-        entriesById.putIfAbsent(id, entry);
-        return entry;
+        int origin = mayBeHidden.test(sender, span.type)
+                ? -1
+                : serverIndexes.getOrDefault(Identifiers.getServerName(sender), -1);
+        return openRow(span, id, origin, line);
+    }
+
+    private synchronized int openRow(Span span, EventId id, int origin, byte[] line) {
+        int newIndex = rows.getCount();
+        int firstIndex = firstIndexes.computeIfAbsent(findKey(id), _ -> newIndex);
+        int index = firstIndex == newIndex || rows.getFingerprint(firstIndex) == span.fingerprint
+                ? firstIndex
+                : laterIndexes.computeIfAbsent(span.fingerprint, _ -> newIndex);
+        if (index == newIndex) {
+            file.writeLine(line);
+            rows.appendRow(
+                    new Entry(index, firstIndex, id, origin, span.scheduledMicros),
+                    span.fingerprint,
+                    span.unsignedOffset);
+        }
+        return index;
     }
 
     private static final class Fingerprinter {

@@ -90,7 +90,8 @@ public final class Observer {
         }
         IntSet remainingOrigins = new IntOpenHashSet(origins);
         List<EventId> lastEvents = new ArrayList<>();
-        for (EventTable.Entry event : table.getEntries(indexes).reversed()) {
+        for (int offset = indexes.size() - 1; offset >= 0 && !remainingOrigins.isEmpty(); offset--) {
+            EventTable.Entry event = table.getEntry(indexes.getInt(offset));
             if (event.scheduledMicros() < beforeMicros && remainingOrigins.remove(event.origin())) {
                 lastEvents.add(event.id());
             }
