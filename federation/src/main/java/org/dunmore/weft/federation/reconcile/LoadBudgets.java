@@ -12,17 +12,22 @@ final class LoadBudgets {
 
     private static final long GRAFT_DELAY_MILLIS = 5000;
 
+    /** Longer than a graft lasts, so that grafts that expire together are not all repeated. */
+    private static final long MAX_DEBT_MILLIS = 60_000;
+
     private final TokenBucket announcements = new TokenBucket(10, 30);
 
     /** A stream is overtaken when a graft went around a relay that was only slow. One that withholds causes none. */
-    private final TokenBucket overtakenStreams = new TokenBucket(0.1, 4);
+    private final TokenBucket overtakenStreams = new TokenBucket(1 / 30.0, 3);
 
     boolean tryAcquireAnnouncement(long now) {
         return announcements.tryAcquire(now);
     }
 
     void recordOvertakenStream(long now) {
-        overtakenStreams.tryAcquire(now);
+        if (overtakenStreams.getAvailableMillis(now) < now + MAX_DEBT_MILLIS) {
+            overtakenStreams.spendTokens(now, 1);
+        }
     }
 
     /** Returns how much longer announced tips may stay missing. */

@@ -203,11 +203,32 @@ public final class Subscription {
                 packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= openedLength);
         duplicateScore = Math.max(0, duplicateScore + (overtaken ? eventCount : 0) - 3 * newCount);
         if (duplicateScore >= MAX_DUPLICATE_SCORE) {
-            LOG.debug("Restarting the stream of {} from {}: another source is ahead", roomId, peer.getName());
-            lastOvertakenMillis = replica.getNow();
-            replica.getLoadBudgets().recordOvertakenStream(lastOvertakenMillis);
-            restartStream();
+            handleOvertaken();
         }
+    }
+
+    /**
+     * Duplicates of live events show that the tree delivers, so a graft gives way to it. Otherwise this stream would be
+     * closed when the graft expires, and cause the next graft.
+     */
+    private void handleOvertaken() {
+        duplicateScore = 0;
+        replica.getLoadBudgets().recordOvertakenStream(replica.getNow());
+        Subscription redundant = replica.getLinks().stream()
+                .map(RoomLink::getSubscription)
+                .filter(other -> !grafted && replica.getBacklogCount(null) == 0 && other.isLiveGraft())
+                .findFirst()
+                .orElse(this);
+        LOG.debug(
+                "Restarting the stream of {} from {}: another source has the same events",
+                roomId,
+                redundant.peer.getName());
+        redundant.lastOvertakenMillis = replica.getNow();
+        redundant.restartStream();
+    }
+
+    private boolean isLiveGraft() {
+        return grafted && !link.isEager() && inbound != null && !inbound.expectsMore();
     }
 
     void handleStreamStatus(Status status) {
