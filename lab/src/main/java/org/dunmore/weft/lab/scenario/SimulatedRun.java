@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.scenario;
 
+import org.dunmore.weft.federation.peer.PeerStatus;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -103,6 +104,7 @@ final class SimulatedRun {
         } catch (AssertionError e) {
             report.put("failure", e.getMessage());
         }
+        reportDistribution("connections", countConnections());
         ObjectNode latencies = report.putObject("delivery_latency_ms");
         traffic.deliveryMillis.forEach((phase, histogram) -> latencies
                 .putObject(phase.name().toLowerCase(Locale.ROOT))
@@ -402,12 +404,23 @@ final class SimulatedRun {
                             _ -> new IntArrayList())
                     .add((int) ((countServerBytes(server) - bytes[server.getIndex()]) * 8000 / IDLE_MILLIS));
         }
-        rates.forEach((name, values) -> {
-            values.sort(null);
-            report.putObject(name)
-                    .put("median", values.getInt(values.size() / 2))
-                    .put("max", values.getInt(values.size() - 1));
-        });
+        rates.forEach(this::reportDistribution);
+    }
+
+    private IntArrayList countConnections() {
+        return IntArrayList.toList(simulation.getServers().stream()
+                .mapToInt(server -> !server.isRunning()
+                        ? 0
+                        : (int) server.getNode().getPeerStatuses().stream()
+                                .filter(PeerStatus::connected)
+                                .count()));
+    }
+
+    private void reportDistribution(String name, IntArrayList values) {
+        values.sort(null);
+        report.putObject(name)
+                .put("median", values.getInt(values.size() / 2))
+                .put("max", values.getInt(values.size() - 1));
     }
 
     /** Returns the bytes that {@code server} has sent, even into a cut, and received. */

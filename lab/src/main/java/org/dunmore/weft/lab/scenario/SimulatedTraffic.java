@@ -32,9 +32,11 @@ final class SimulatedTraffic {
     private static final int FILL_RUN_LENGTH = 100;
 
     private static final long SETUP_TIMEOUT_MILLIS = 600_000;
+    private static final long FIRST_SPLIT_MILLIS = 5000;
 
     enum Phase {
         NORMAL,
+        SPLIT_FIRST_SECONDS,
         SPLIT,
         HEAL
     }
@@ -54,6 +56,7 @@ final class SimulatedTraffic {
     private final List<Topology> topologies = new ArrayList<>();
     private final Map<EventId, LiveEvent> liveEvents = new HashMap<>();
     private int healedTopologyIndex = -1;
+    private long splitMillis;
     private int loadGeneration;
     private long liveEventCount;
 
@@ -91,12 +94,18 @@ final class SimulatedTraffic {
         if (healedTopologyIndex >= 0) {
             return Phase.HEAL;
         }
-        return getTopology().hasDrops() ? Phase.SPLIT : Phase.NORMAL;
+        if (!getTopology().hasDrops()) {
+            return Phase.NORMAL;
+        }
+        return simulation.getNowMillis() - splitMillis < FIRST_SPLIT_MILLIS ? Phase.SPLIT_FIRST_SECONDS : Phase.SPLIT;
     }
 
     void changeTopology(Topology topology) {
         if (topology.hasLinkAbsentFrom(getTopology()) && healedTopologyIndex < 0) {
             healedTopologyIndex = topologies.size() - 1;
+        }
+        if (!getTopology().hasDrops()) {
+            splitMillis = simulation.getNowMillis();
         }
         topologies.add(topology);
         gapMeter.changeTopology(topology);
