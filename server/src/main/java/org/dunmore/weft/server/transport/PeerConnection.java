@@ -36,6 +36,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private long id;
     private long sampleBytes;
     private long sampleStartNanos = System.nanoTime();
+    private long bbrStartNanos = sampleStartNanos;
     private boolean secured;
     private boolean closed;
     /** Whether the current read from the socket has completed a frame. */
@@ -107,6 +108,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             TcpOptions.limitUnsentBytes(channel, sampleBytes * 1e9 / elapsedNanos);
             sampleStartNanos += elapsedNanos;
             sampleBytes = 0;
+            if (sampleStartNanos - bbrStartNanos >= TcpOptions.BBR_RESTART_NANOS) {
+                bbrStartNanos = sampleStartNanos;
+                TcpOptions.restartBbr(channel, TcpOptions.getRoundTripMillis(channel));
+            }
         }
     }
 

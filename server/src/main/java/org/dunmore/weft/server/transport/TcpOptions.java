@@ -11,9 +11,17 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /** The Linux socket options of federation connections. */
 public final class TcpOptions {
+    /** Ten seconds after its start, BBR sends almost nothing for two round trips in order to measure the delay again. */
+    static final long BBR_RESTART_NANOS = TimeUnit.SECONDS.toNanos(9);
+
+    /** Below this round trip, that pause is under 4% of a transfer. */
+    private static final int MIN_RESTART_ROUND_TRIP_MILLIS = 200;
+
+    private static final String BBR = "bbr";
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
     private static final int TCP_CA_NAME_MAX = 16;
@@ -33,7 +41,7 @@ public final class TcpOptions {
         Epoll.ensureAvailability();
         Channel probe = new EpollSocketChannel();
         try {
-            return selectBbr(probe);
+            return selectCongestionControl(probe, BBR);
         } finally {
             probe.unsafe().closeForcibly();
         }
@@ -44,7 +52,7 @@ public final class TcpOptions {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         limitUnsentBytes(channel, 0);
-        selectBbr(channel);
+        selectCongestionControl(channel, BBR);
     }
 
     static void limitUnsentBytes(Channel channel, double bytesPerSecond) {
@@ -57,8 +65,19 @@ public final class TcpOptions {
         return (int) Math.ceilDiv(((EpollSocketChannel) channel).tcpInfo().rtt(), 1000);
     }
 
-    private static boolean selectBbr(Channel channel) {
-        byte[] name = Arrays.copyOf("bbr".getBytes(UTF_8), TCP_CA_NAME_MAX);
+    /**
+     * Starts BBR afresh with the present window if the round trip is long (journal/reconnection.md). Selecting the
+     * algorithm in use would not reset it, and every process may select Reno.
+     */
+    static void restartBbr(Channel channel, int roundTripMillis) {
+        if (roundTripMillis >= MIN_RESTART_ROUND_TRIP_MILLIS && selectCongestionControl(channel, BBR)) {
+            selectCongestionControl(channel, "reno");
+            selectCongestionControl(channel, BBR);
+        }
+    }
+
+    private static boolean selectCongestionControl(Channel channel, String algorithm) {
+        byte[] name = Arrays.copyOf(algorithm.getBytes(UTF_8), TCP_CA_NAME_MAX);
         try {
             return channel.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(name));
         } catch (ChannelException e) {
