@@ -46,6 +46,12 @@ public final class Dialer {
     /** A successful probe stays open this long, so that a demand that it triggers saves a round trip. */
     private static final long PROBE_LINGER_MILLIS = 200;
 
+    /**
+     * A connection that has repeated its SYN twice starts with a window of one packet instead of ten. That costs over
+     * three round trips, and another dial at most one.
+     */
+    private static final long MAX_SYN_DELAY_MILLIS = 1500;
+
     private static final long SWEEP_INTERVAL_MILLIS = 1000;
     /** One dial in this many waits long, in case the path has become slower than the last measurement. */
     private static final int LONG_DIAL_PERIOD = 8;
@@ -112,12 +118,18 @@ public final class Dialer {
         Peer peer = dial.target.peer;
         dial.phase = Phase.CONNECTED;
         peer.recordRoundTrip(roundTripMillis);
-        for (Dial other : List.copyOf(getDials(dial.target.peer))) {
-            if (other.phase == Phase.CONNECTING) {
+        long lastSynMillis = now - roundTripMillis;
+        boolean reducedWindow = peer.failureCount > 0
+                && !peer.handshakeFailed
+                && lastSynMillis - dial.startMillis > MAX_SYN_DELAY_MILLIS;
+        for (Dial other : List.copyOf(getDials(peer))) {
+            if (other.phase == Phase.CONNECTING && !(reducedWindow && other.startMillis >= lastSynMillis)) {
                 abortDial(other);
             }
         }
-        if (dial.handshakeCharged || peer.handshakeFailed || dial.target.hasDemand(Demand.CONNECT, now)) {
+        if (reducedWindow) {
+            abortDial(dial);
+        } else if (dial.handshakeCharged || peer.handshakeFailed || dial.target.hasDemand(Demand.CONNECT, now)) {
             secureDial(dial);
         } else {
             scheduler.scheduleAction(now + PROBE_LINGER_MILLIS, () -> {
@@ -151,8 +163,14 @@ public final class Dialer {
         }
     }
 
+    /** Records a new connection, and ends the dials that would replace it. */
+    void recordConnected(Peer peer) {
+        List.copyOf(getDials(peer)).forEach(this::abortDial);
+        recordReached(peer);
+    }
+
     /** Records contact with {@code peer}. If it was unreachable, a split may have healed, so retry the urgent ones. */
-    void recordReached(Peer peer) {
+    private void recordReached(Peer peer) {
         long now = scheduler.getNow();
         if (peer.failureCount > 0 && now >= nextSweepMillis) {
             nextSweepMillis = now + SWEEP_INTERVAL_MILLIS;

@@ -88,6 +88,14 @@ public final class Directory {
         return peers.get(name);
     }
 
+    @Nullable
+    Peer findPeerByAddress(String address) {
+        return peers.values().stream()
+                .filter(peer -> peer.getAddresses().contains(address))
+                .findFirst()
+                .orElse(null);
+    }
+
     public Collection<Peer> getPeers() {
         return Collections.unmodifiableCollection(peers.values());
     }

@@ -343,7 +343,7 @@ public final class PeerManager {
         connection.chargeOverhead(CONNECTION_COST, "connections");
         sendDirectoryDigest(connection);
         listener.onConnected(connection);
-        dialer.recordReached(peer);
+        dialer.recordConnected(peer);
     }
 
     /** If both sides dial at once, both keep the connection that the lower name dialed. Otherwise the newer wins. */

@@ -90,6 +90,14 @@ final class SeedDialer {
                 alarm.wakeAt(seed.backoff.getEndMillis());
                 continue;
             }
+            Peer peer = manager.getDirectory().findPeerByAddress(seed.address);
+            if (peer != null) {
+                // A dial of its own could replace the connection over which a room has begun to heal.
+                manager.getDialer().renewDemand(peer, Dialer.Demand.CONNECT);
+                seed.backoff.recordFailure(now);
+                alarm.wakeAt(seed.backoff.getEndMillis());
+                continue;
+            }
             long connectionId = manager.allocateConnectionId();
             seed.connectionId = connectionId;
             scheduler.emitEffect(new Effect.Dial(connectionId, seed.address));
