@@ -53,6 +53,7 @@ public final class TreeDissemination implements Dissemination {
     private final PresenceMap presence;
     private final BridgeFinder bridgeFinder;
     private final LinkTiming timing;
+    private final Failover failover;
     private List<Peer> rankedMembers = List.of();
     private int rankedDirectoryVersion = -1;
     private List<Peer> candidates = List.of();
@@ -74,6 +75,7 @@ public final class TreeDissemination implements Dissemination {
         presence = new PresenceMap(context.scheduler(), replica, self);
         bridgeFinder = new BridgeFinder(context.scheduler(), dialer, replica, presence);
         timing = new LinkTiming(replica, presence, context.settings().metered());
+        failover = new Failover(dialer, replica, context.settings().metered());
     }
 
     @Override
@@ -91,13 +93,14 @@ public final class TreeDissemination implements Dissemination {
         timing.countMembers();
         List<Peer> neighbors = selectNeighbors(now);
         updateParent(neighbors, now);
+        boolean searching = failover.updateStandby(parent, neighbors, now) || (parent == null && !candidates.isEmpty());
         long nextMillis = bridgeFinder.updateBridge(now);
         setLinkModes(neighbors, now);
         nextMillis = Math.min(nextMillis, presence.updateReports(now));
         if (!presence.getAbsences().isEmpty()) {
             nextMillis = Math.min(nextMillis, now + 2 * SEARCH_POLL_MILLIS);
         }
-        if (parent == null && !candidates.isEmpty()) {
+        if (searching) {
             return Math.min(nextMillis, now + SEARCH_POLL_MILLIS);
         }
         boolean settled = neighbors.stream().allMatch(Peer::isConnected)
@@ -142,7 +145,7 @@ public final class TreeDissemination implements Dissemination {
             } else if (candidate.getDistanceClass() < 0) {
                 dialer.renewDemand(candidate, Dialer.Demand.PROBE);
                 probeCount++;
-            } else if (!replica.isSuspended(candidate)) {
+            } else if (!replica.isSuspended(candidate) && !candidate.isOverdue()) {
                 usable.add(candidate);
                 nearCount += candidate.isFar() ? 0 : 1;
             }
@@ -156,12 +159,14 @@ public final class TreeDissemination implements Dissemination {
                 dialer.renewDemand(candidate, fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE);
             }
         } else if (nearCount < NEIGHBOR_COUNT) {
+            boolean needsStandby = usable.size() == 1 && failover.isLargeGapInTransit(now);
             // The top server of a site must find a near candidate before a gap starts to cross from a far one.
             for (Peer candidate : failed) {
                 boolean urgent = nearCount == 0
                         && candidate.getDistanceClass() == 0
                         && !context.settings().metered();
-                dialer.renewDemand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.RECHECK);
+                Dialer.Demand demand = needsStandby ? Dialer.Demand.PARENT_PROBE : Dialer.Demand.RECHECK;
+                dialer.renewDemand(candidate, urgent ? Dialer.Demand.FAST_PROBE : demand);
             }
         }
         // After a heal, working links are not exchanged for new ones across the link until its gaps have crossed.
@@ -171,12 +176,15 @@ public final class TreeDissemination implements Dissemination {
     }
 
     private void updateParent(List<Peer> neighbors, long now) {
-        if (parent != null && (!parent.isConnected() || replica.isSuspended(parent) || !candidates.contains(parent))) {
-            parent = null;
+        if (parent != null && !isUsable(parent)) {
+            Peer standby = failover.getStandby();
+            parent = standby != null && isUsable(standby) ? standby : null;
+            parentSinceMillis = now;
         }
         if (parent == null) {
             searchParent(neighbors, now);
         } else if (!neighbors.isEmpty()
+                && !parent.isOverdue()
                 && !neighbors.getFirst().equals(parent)
                 && neighbors.getFirst().isConnected()
                 && now - replica.getLink(neighbors.getFirst()).getBudget().getSuspendedUntil() > PROBATION_MILLIS) {
@@ -189,6 +197,10 @@ public final class TreeDissemination implements Dissemination {
                 setParent(preferred, now);
             }
         }
+    }
+
+    private boolean isUsable(Peer peer) {
+        return peer.isConnected() && !replica.isSuspended(peer) && candidates.contains(peer);
     }
 
     private void searchParent(List<Peer> neighbors, long now) {
@@ -237,7 +249,7 @@ public final class TreeDissemination implements Dissemination {
         }
         for (RoomLink link : replica.getLinks()) {
             Peer peer = link.getPeer();
-            if (peer.equals(parent)) {
+            if (peer.equals(parent) || peer.equals(failover.getStandby())) {
                 link.setOwnMode(LinkMode.EAGER);
             } else {
                 boolean lazy = peer.equals(bridge) || neighbors.contains(peer);

@@ -76,6 +76,8 @@ public final class Connection {
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long requestMillis;
     private long responseDeadline = Scheduler.NEVER;
+    private long overdueDeadline = Scheduler.NEVER;
+    private boolean overdue;
     private long acknowledgeDeadline = Scheduler.NEVER;
     private double recentWrittenBytes;
 
@@ -116,6 +118,16 @@ public final class Connection {
         return openedMillis;
     }
 
+    /** Returns whether a response is so late that the peer is probably gone. Any byte from it ends that. */
+    public boolean isOverdue() {
+        return overdue;
+    }
+
+    /** Returns whether bytes have arrived at or after {@code millis}. */
+    public boolean wasHeardSince(long millis) {
+        return lastHeardMillis >= millis;
+    }
+
     /** Returns when bytes last arrived that did not complete a frame. */
     public long getLastPartialFrameMillis() {
         return lastPartialFrameMillis;
@@ -146,7 +158,8 @@ public final class Connection {
         if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
             requestMillis = now;
             responseDeadline = now + responseTimeout.getTimeoutMillis(now);
-            livenessAlarm.wakeAt(responseDeadline);
+            overdueDeadline = now + responseTimeout.getOverdueMillis(now);
+            livenessAlarm.wakeAt(overdueDeadline);
         }
         if (unsentBytes > CLOSE_UNSENT_BYTES) {
             livenessAlarm.wakeNow();
@@ -207,7 +220,7 @@ public final class Connection {
         if (open && shouldRead != reading) {
             reading = shouldRead;
             scheduler.emitEffect(new Effect.SetReading(id, reading));
-            responseDeadline = Scheduler.NEVER;
+            clearResponseDeadlines();
             livenessAlarm.wakeNow();
         }
     }
@@ -238,7 +251,7 @@ public final class Connection {
     }
 
     void recordReceived(Message message, int frameBytes) {
-        responseTimeout.recordFrame(frameBytes);
+        responseTimeout.recordFrame(frameBytes, scheduler.getNow());
         recordHeard();
         if (message instanceof Ping && unsentBytes < MAX_UNSENT_BYTES) {
             sendMessage(new Pong());
@@ -294,7 +307,16 @@ public final class Connection {
         if (responseDeadline != Scheduler.NEVER && !scheduler.hasStalledSince(requestMillis)) {
             responseTimeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
         }
+        clearResponseDeadlines();
+    }
+
+    private void clearResponseDeadlines() {
         responseDeadline = Scheduler.NEVER;
+        overdueDeadline = Scheduler.NEVER;
+        if (overdue) {
+            overdue = false;
+            manager.notifyReachabilityChanged(peer);
+        }
     }
 
     private void scheduleAcknowledgement() {
@@ -316,6 +338,12 @@ public final class Connection {
             manager.closeConnection(this, true, "no response in " + (now - requestMillis) + " ms");
             return;
         }
+        overdueDeadline = Math.max(overdueDeadline, scheduler.getLastStallEndMillis() + STALL_GRACE_MILLIS);
+        if (reading && now >= overdueDeadline) {
+            overdueDeadline = Scheduler.NEVER;
+            overdue = true;
+            manager.handleOverdue(this);
+        }
         if (unsentBytes > CLOSE_UNSENT_BYTES || (unsentBytes > 0 && now - lastWrittenMillis > WRITE_TIMEOUT_MILLIS)) {
             manager.closeConnection(this, true, "peer does not read");
             return;
@@ -327,7 +355,10 @@ public final class Connection {
             // The peer's unread frames expect responses too.
             scheduleAcknowledgement();
         }
-        livenessAlarm.wakeAt(reading ? Math.min(responseDeadline, acknowledgeDeadline) : acknowledgeDeadline);
+        livenessAlarm.wakeAt(acknowledgeDeadline);
+        if (reading) {
+            livenessAlarm.wakeAt(Math.min(overdueDeadline, responseDeadline));
+        }
     }
 
     /** Returns whether the peer is over its overhead budget, and if so resumes its work when that ends. */

@@ -78,6 +78,11 @@ public final class Peer {
         return connection != null;
     }
 
+    /** Returns whether there is a connection and its response is overdue. */
+    public boolean isOverdue() {
+        return connection != null && connection.isOverdue();
+    }
+
     public boolean isMetered() {
         return descriptor != null && descriptor.metered();
     }

@@ -1,9 +1,11 @@
 package org.dunmore.weft.federation.peer;
 
+import org.dunmore.weft.federation.admission.TokenBucket;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -49,7 +51,7 @@ public final class PeerManager {
     private static final int MIN_CONNECTION_COUNT = 2;
     private static final long RECONNECTION_MILLIS = 20_000;
     private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
-    private static final long SUSPICION_INTERVAL_MILLIS = 10_000;
+    private static final double PING_ROUNDS_PER_SECOND = 0.1;
 
     /** Receives what concerns rooms and requests. */
     public interface Listener {
@@ -80,10 +82,11 @@ public final class PeerManager {
     private final FairQueue inboundQueue = new FairQueue();
     private final FairQueue outboundQueue = new FairQueue();
     private final List<byte[]> recordsToForward = new ArrayList<>();
+    private final TokenBucket overduePings = new TokenBucket(PING_ROUNDS_PER_SECOND, 1);
+    private final TokenBucket failurePings = new TokenBucket(PING_ROUNDS_PER_SECOND, 1);
     private final Alarm forwardAlarm;
     private final Alarm heartbeatAlarm;
     private long lastConnectionId;
-    private long nextSuspicionMillis;
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
     private boolean storageAvailable = true;
 
@@ -297,6 +300,13 @@ public final class PeerManager {
         listener.onPeerChanged(peer);
     }
 
+    void handleOverdue(Connection connection) {
+        if (connection.getPeer().hasShortRoundTrip()) {
+            pingPeers(overduePings, Peer::hasShortRoundTrip, 0);
+        }
+        listener.onPeerChanged(connection.getPeer());
+    }
+
     void requestDirectory(Peer peer) {
         if (peer.descriptor == null) {
             seedDialer.requestConnections();
@@ -363,16 +373,19 @@ public final class PeerManager {
         dialer.recordDisconnect(peer);
         if (failed) {
             peer.recordFailure(scheduler.getWallMillis());
-            if (scheduler.getNow() >= nextSuspicionMillis && !context.settings().metered()) {
-                // A split cuts many connections at once, and a silent one would otherwise look alive.
-                nextSuspicionMillis = scheduler.getNow() + SUSPICION_INTERVAL_MILLIS;
-                getConnections().stream()
-                        .filter(other -> !other.getPeer().isMetered())
-                        .forEach(other -> other.checkAlive(1000));
-            }
+            pingPeers(failurePings, _ -> true, 1000);
         }
         listener.onDisconnected(connection);
         listener.onPeerChanged(peer);
+    }
+
+    /** A split cuts many connections at once, and a silent one would otherwise look alive. */
+    private void pingPeers(TokenBucket budget, Predicate<Peer> filter, long silenceMillis) {
+        if (!context.settings().metered() && budget.tryAcquire(scheduler.getNow())) {
+            connections.values().stream()
+                    .filter(connection -> !connection.getPeer().isMetered() && filter.test(connection.getPeer()))
+                    .forEach(connection -> connection.checkAlive(silenceMillis));
+        }
     }
 
     private void sendHeartbeat() {

@@ -8,6 +8,7 @@ final class ResponseTimeout {
     /** A peer responds within this time even if it has nothing to send. */
     static final long ACKNOWLEDGE_DELAY_MILLIS = 700;
 
+    private static final long MIN_OVERDUE_MILLIS = 1000;
     private static final long MIN_TIMEOUT_MILLIS = 2500;
     private static final long MAX_SLACK_MILLIS = 30_000;
     /** Over a short round trip, a late response means a busy or paused peer, not a queue. */
@@ -27,7 +28,7 @@ final class ResponseTimeout {
 
     private final Peer peer;
     private final long openedMillis;
-    private final long initialSlackMillis;
+    private long initialSlackMillis;
     private long receivedBytes;
     private long slackMillis;
     private long congestionMillis;
@@ -42,12 +43,17 @@ final class ResponseTimeout {
     }
 
     long getTimeoutMillis(long now) {
-        boolean fast = peer.hasShortRoundTrip()
-                || receivedBytes * 1000 > FAST_LINK_BYTES_PER_SECOND * (now - openedMillis + 1000);
+        return MIN_TIMEOUT_MILLIS + 4L * peer.getRoundTripMillis() + getTotalSlackMillis(now);
+    }
 
-        return MIN_TIMEOUT_MILLIS
-                + 4L * peer.getRoundTripMillis()
-                + Math.max(fast ? 0 : computeDecay(initialSlackMillis, now - openedMillis), getSlackMillis(now));
+    /** Returns the time after which a response is overdue. The peer is then probably gone, but may only be slow. */
+    long getOverdueMillis(long now) {
+        return MIN_OVERDUE_MILLIS + peer.getRoundTripMillis() + getTotalSlackMillis(now);
+    }
+
+    private long getTotalSlackMillis(long now) {
+        long initialMillis = peer.hasShortRoundTrip() ? 0 : computeDecay(initialSlackMillis, now - openedMillis);
+        return Math.max(initialMillis, getSlackMillis(now));
     }
 
     /** Returns a multiple of how late responses have repeatedly been. A short cut delays one, and raises this little. */
@@ -59,8 +65,11 @@ final class ResponseTimeout {
         return computeDecay(slackMillis, now - lastLateMillis);
     }
 
-    void recordFrame(int frameBytes) {
+    void recordFrame(int frameBytes, long now) {
         receivedBytes += frameBytes;
+        if (receivedBytes * 1000 > FAST_LINK_BYTES_PER_SECOND * (now - openedMillis + 1000)) {
+            initialSlackMillis = 0;
+        }
     }
 
     /** Records that a response came {@code delayMillis} after its request. */

@@ -51,8 +51,9 @@ class ResponseTimeoutTest {
         ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
         assertThat(timeout.getTimeoutMillis(2000)).isGreaterThan(15_000);
 
-        timeout.recordFrame(1_000_000);
+        timeout.recordFrame(1_000_000, 2000);
 
         assertThat(timeout.getTimeoutMillis(2000)).isEqualTo(4900);
+        assertThat(timeout.getTimeoutMillis(12_000)).isEqualTo(4900);
     }
 }

@@ -1,0 +1,91 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How soon a tree replaces a neighbor that has fallen silent. Times are simulated. */
+class FailoverTest {
+    private static final int SIDE_SIZE = 8;
+    private static final long INTERRUPT_BYTES = 1_000_000;
+
+    @Test
+    void sideDeliversAcrossACutBeforeTheResponseTimeout() {
+        Fixture fixture = Fixture.createFixture(2 * SIDE_SIZE);
+        Simulation simulation = fixture.simulation();
+        fixture.splitNetwork(IntStream.range(0, SIDE_SIZE).map(index -> 2 * index).toArray());
+        long startMillis = simulation.getNowMillis();
+
+        List<EventId> eventIds = IntStream.range(0, 2 * SIDE_SIZE).mapToObj(fixture::sendMessage).toList();
+
+        for (int sender = 0; sender < eventIds.size(); sender++) {
+            for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
+                fixture.awaitEvent(receiver, eventIds.get(sender));
+            }
+        }
+        assertThat(simulation.getNowMillis() - startMillis).isLessThan(2000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1", "2, 0", "2, 1"})
+    void pausedEndOfATransferIsReplacedBeforeItTimesOut(int seed, int side) {
+        long undisturbedMillis = healSatellite(seed, side, _ -> {});
+
+        long pausedMillis = healSatellite(seed, side, server -> server.getProcess().setPaused(true));
+
+        // Slow start on the new connection takes 3 s of this. Waiting for the timeouts cost about 10 s.
+        assertThat(pausedMillis - undisturbedMillis).isLessThan(5500);
+    }
+
+    /** Returns the heal time. {@code fault} strikes the server of {@code side} that first sends much across the link. */
+    private static long healSatellite(int seed, int side, Consumer<SimulatedServer> fault) {
+        Simulation simulation = new Simulation(seed, 2 * SIDE_SIZE);
+        simulation.disableEventChecks();
+        List<SimulatedServer> west = simulation.getServers().subList(0, SIDE_SIZE);
+        List<SimulatedServer> east = simulation.getServers().subList(SIDE_SIZE, 2 * SIDE_SIZE);
+        simulation.getNetwork().addLink(west, east, 10_000_000, 600, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2 * SIDE_SIZE);
+        simulation.runFor(60_000);
+        fixture.getNetwork().cutGroups(west, east);
+        fixture.sendMessage(0);
+        fixture.sendMessage(SIDE_SIZE);
+        simulation.runFor(30_000);
+        for (int batch = 0; batch < 80; batch++) {
+            simulation.awaitResult(fixture.getUser(batch % 2 * SIDE_SIZE).sendMessages(fixture.roomId(), 250, 800));
+        }
+        List<EventId> lastIds = List.of(fixture.sendMessage(0), fixture.sendMessage(SIDE_SIZE));
+        simulation.runFor(30_000);
+
+        Map<SimulatedServer, Long> sentBytes = new HashMap<>();
+        simulation.addFrameListener((source, target, frame) -> {
+            if (source.getIndex() / SIDE_SIZE == side
+                    && target.getIndex() / SIDE_SIZE != side
+                    && MessageCodec.decode(frame) instanceof Message.PackChunk) {
+                sentBytes.merge(source, (long) frame.length, Long::sum);
+            }
+        });
+        fixture.getNetwork().healNetwork();
+        long millis = simulation.runUntil(
+                () -> sentBytes.values().stream().anyMatch(bytes -> bytes > INTERRUPT_BYTES), 60_000, () -> "no transfer");
+        SimulatedServer end = Collections.max(sentBytes.entrySet(), Map.Entry.comparingByValue()).getKey();
+        fault.accept(end);
+        return millis
+                + simulation.runUntil(
+                        () -> simulation.getServers().stream()
+                                .filter(server -> !server.equals(end))
+                                .allMatch(server -> lastIds.stream().allMatch(id -> server.hasEvent(fixture.roomId(), id))),
+                        60_000,
+                        () -> "a server lacks the other side's gap");
+    }
+}
