@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation.fanout;
 
+import org.dunmore.weft.federation.admission.TokenBucket;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -23,6 +23,7 @@ public final class MemberAudit {
     // A handshake is about 3,000 bytes: 0.2 kbit/s while idle.
     private static final long ACTIVE_INTERVAL_MILLIS = 6000;
 
+    private static final long MIN_INTERVAL_MILLIS = ACTIVE_INTERVAL_MILLIS / 2;
     private static final long IDLE_INTERVAL_MILLIS = 120_000;
     private static final long METERED_ACTIVE_INTERVAL_MILLIS = 12_000;
     private static final long METERED_IDLE_INTERVAL_MILLIS = 900_000;
@@ -35,60 +36,69 @@ public final class MemberAudit {
     private final Replicator replicator;
     private final Map<Peer, Long> auditedMillis = new HashMap<>();
 
-    private long lastAuditMillis;
-    private long lastIdleAuditMillis;
+    private final TokenBucket idleAudits;
+    private final TokenBucket activeAudits;
 
     public MemberAudit(NodeContext context, PeerManager peers, Replicator replicator) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
-        lastAuditMillis = context.scheduler().getNow();
-        lastIdleAuditMillis = lastAuditMillis;
+        boolean metered = context.settings().metered();
+        long idleMillis = context.settings().isBehindNat() ? MIN_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
+        idleAudits = createBudget(metered ? METERED_IDLE_INTERVAL_MILLIS : idleMillis);
+        activeAudits = createBudget(metered ? METERED_ACTIVE_INTERVAL_MILLIS : MIN_INTERVAL_MILLIS);
     }
 
     public void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
         scheduler.scheduleAction(
-                scheduler.getNow() + ACTIVE_INTERVAL_MILLIS / 2 + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
+                scheduler.getNow() + MIN_INTERVAL_MILLIS + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
                 () -> {
                     auditNextPeer(scheduler.getNow());
                     scheduleAudit();
                 });
     }
 
+    /** Returns an empty budget of one audit in {@code intervalMillis}. */
+    private TokenBucket createBudget(long intervalMillis) {
+        TokenBucket budget = new TokenBucket(1000.0 / intervalMillis, 1);
+        budget.spendTokens(context.scheduler().getNow(), 1);
+        return budget;
+    }
+
     private void auditNextPeer(long now) {
-        boolean behindNat = context.settings().isBehindNat();
-        boolean metered = context.settings().metered();
-        boolean active = now - replicator.getLastAppendMillis() < ACTIVE_MILLIS;
-        long idleInterval = metered ? METERED_IDLE_INTERVAL_MILLIS : behindNat ? 0 : IDLE_INTERVAL_MILLIS;
-        boolean idleAuditDue = now - lastIdleAuditMillis >= idleInterval;
-        boolean activeAuditDue = active && (!metered || now - lastAuditMillis >= METERED_ACTIVE_INTERVAL_MILLIS);
-        if ((!idleAuditDue && !activeAuditDue) || now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
+        if (now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
             return;
         }
-        lastAuditMillis = now;
-        lastIdleAuditMillis = idleAuditDue || !metered ? now : lastIdleAuditMillis;
-        boolean smallRoomsOnly = metered && !idleAuditDue;
+        boolean idleAuditDue = idleAudits.tryAcquire(now);
+        if (!idleAuditDue && (now - replicator.getLastAppendMillis() >= ACTIVE_MILLIS || !activeAudits.tryAcquire(now))) {
+            return;
+        }
+        boolean smallRoomsOnly = context.settings().metered() && !idleAuditDue;
         // Members of small rooms come first: there, a few hostile servers can be all of a server's neighbors.
-        Set<Peer> members = replicator.getReplicas().stream()
-                .filter(RoomReplica::isJoined)
-                .map(RoomReplica::getMembers)
-                .filter(roomMembers -> !smallRoomsOnly || roomMembers.size() < TreeDissemination.LARGE_ROOM_SIZE)
-                .sorted(Comparator.comparingInt(List::size))
-                .flatMap(List::stream)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
-        if (behindNat && !smallRoomsOnly) {
-            members.addAll(peers.getDirectory().getPeers());
+        Map<Peer, Integer> roomSizes = new LinkedHashMap<>();
+        for (RoomReplica replica : replicator.getReplicas()) {
+            List<Peer> members = replica.getMembers();
+            if (replica.isJoined() && (!smallRoomsOnly || members.size() < TreeDissemination.LARGE_ROOM_SIZE)) {
+                members.forEach(member -> roomSizes.merge(member, members.size(), Math::min));
+            }
+        }
+        if (context.settings().isBehindNat() && !smallRoomsOnly) {
+            peers.getDirectory().getPeers().forEach(peer -> roomSizes.putIfAbsent(peer, Integer.MAX_VALUE));
             // No room probes a server that is not its member, and that server cannot dial this one.
             peers.getDirectory().getPeers().stream()
                     .filter(peer -> peer.isUnreachable() && !peer.getAddresses().isEmpty())
                     .forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.PROBE));
         }
-        members.stream()
+        // Each server has its own order, or all would connect to the same member at once.
+        long ownHash = peers.getDirectory().getPeer(context.getServerName()).getNameHash();
+        roomSizes.keySet().stream()
                 .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && (!peer.isMetered() || smallRoomsOnly))
                 .filter(peer -> now - peer.getReachableSinceMillis() > 2 * ACTIVE_INTERVAL_MILLIS)
                 .filter(peer -> !peer.getName().equals(context.getServerName()))
-                .min(Comparator.comparingLong(peer -> auditedMillis.getOrDefault(peer, Scheduler.DISTANT_PAST)))
+                .min(Comparator.comparingLong((Peer peer) -> auditedMillis.getOrDefault(peer, Scheduler.DISTANT_PAST))
+                        .thenComparing(roomSizes::get)
+                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() - ownHash)))
                 .ifPresent(peer -> {
                     auditedMillis.put(peer, now);
                     peers.getDialer().renewDemand(peer, Dialer.Demand.LAZY_CONNECT);

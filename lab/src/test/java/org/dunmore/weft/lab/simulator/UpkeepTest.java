@@ -1,0 +1,25 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The connections and traffic that servers keep up without events. */
+class UpkeepTest {
+    @Test
+    void idleAuditsSpreadOverTheMembers() {
+        Fixture fixture = Fixture.createFixture(40);
+        Simulation simulation = fixture.simulation();
+        List<SimulatedServer> servers = simulation.getServers();
+        simulation.runFor(300_000);
+        long[] formerCounts = servers.stream()
+                .mapToLong(server -> fixture.getNetwork().countHandshakes(servers, List.of(server)))
+                .toArray();
+
+        simulation.runFor(120_000);
+
+        assertThat(servers).allMatch(server ->
+                fixture.getNetwork().countHandshakes(servers, List.of(server)) - formerCounts[server.getIndex()] <= 6);
+    }
+}
