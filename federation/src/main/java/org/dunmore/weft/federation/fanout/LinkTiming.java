@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.fanout;
 
+import org.dunmore.weft.federation.peer.PeerCounts;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -38,18 +39,10 @@ final class LinkTiming {
     }
 
     void countMembers() {
-        int knownCount = 1;
-        int nearCount = 1;
-        connectedCount = 0;
-        for (Peer member : replica.getMembers()) {
-            connectedCount += member.isConnected() ? 1 : 0;
-            if (member.getDistanceClass() >= 0) {
-                knownCount++;
-                nearCount += member.hasLongRoundTrip() ? 0 : 1;
-            }
-        }
+        PeerCounts counts = PeerCounts.countPeers(replica.getMembers());
+        connectedCount = counts.connectedCount();
         int roomSize = replica.getMembers().size() + 1;
-        int nearSize = roomSize * nearCount / knownCount;
+        int nearSize = roomSize * (1 + counts.localCount()) / (1 + counts.localCount() + counts.distantCount());
         distantPairCount = nearSize * (roomSize - nearSize);
     }
 

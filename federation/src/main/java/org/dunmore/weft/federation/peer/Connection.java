@@ -97,7 +97,7 @@ public final class Connection {
         openedMillis = scheduler.getNow();
         lastHeardMillis = openedMillis;
         lastUsedMillis = openedMillis;
-        responseTimeout = new ResponseTimeout(peer, manager.countSmallerSide(), openedMillis);
+        responseTimeout = new ResponseTimeout(peer, PeerCounts.countPeers(manager.getDirectory().getPeers()).getSmallerSideCount(), openedMillis);
         livenessAlarm = new Alarm(scheduler, this::checkLiveness);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }

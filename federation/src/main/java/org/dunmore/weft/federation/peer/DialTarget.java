@@ -1,8 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.Map;
+import java.util.Arrays;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The demands on one peer, and when it was last dialed. */
@@ -13,26 +11,34 @@ final class DialTarget {
     /** Whether the next dial ignores the peer's failures, because a split may have healed. */
     boolean retryAtOnce;
 
-    private final Map<Dialer.Demand, Long> leaseEnds = new EnumMap<>(Dialer.Demand.class);
+    /** When each demand lapses, by its ordinal, and when the last does. */
+    private final long[] leaseEnds = new long[Dialer.Demand.values().length];
+
+    private long lastLeaseEnd;
 
     DialTarget(Peer peer) {
         this.peer = peer;
     }
 
+    @SuppressWarnings("EnumOrdinal") // A split renews thousands of demands a second, and an EnumMap would box each time.
     void renewDemand(Dialer.Demand demand, long now) {
-        leaseEnds.put(demand, now + Dialer.LEASE_MILLIS);
+        lastLeaseEnd = now + Dialer.LEASE_MILLIS;
+        leaseEnds[demand.ordinal()] = lastLeaseEnd;
     }
 
+    @SuppressWarnings("EnumOrdinal")
     void endProbes() {
-        leaseEnds.keySet().retainAll(EnumSet.of(Dialer.Demand.LAZY_CONNECT, Dialer.Demand.CONNECT));
+        Arrays.fill(leaseEnds, 0, Dialer.Demand.LAZY_CONNECT.ordinal(), 0);
+        lastLeaseEnd = Arrays.stream(leaseEnds).max().orElseThrow();
     }
 
+    @SuppressWarnings("EnumOrdinal")
     boolean hasDemand(Dialer.Demand demand, long now) {
-        return leaseEnds.getOrDefault(demand, Scheduler.DISTANT_PAST) > now;
+        return leaseEnds[demand.ordinal()] > now;
     }
 
     boolean hasAnyDemand(long now) {
-        return leaseEnds.values().stream().anyMatch(end -> end > now);
+        return lastLeaseEnd > now;
     }
 
     boolean isUrgent(long now) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * about 3,000, follows only if a connection is demanded.
  */
 public final class Dialer {
-    /** Why a peer should be dialed. A demand lapses unless it is renewed within {@link #LEASE_MILLIS}. */
+    /** Why a peer should be dialed. A demand lapses unless it is renewed within {@link #LEASE_MILLIS}. Probes come first. */
     public enum Demand {
         /** Find out whether a peer that others can reach is back for this server too. That is not urgent. */
         RECHECK,

@@ -271,7 +271,7 @@ public final class Directory {
             records.remove(replaced.hash);
             digest ^= replaced.hash;
         }
-        getPeer(name).descriptor = descriptor;
+        getPeer(name).setDescriptor(descriptor);
         version++;
         return replaced;
     }

@@ -51,6 +51,7 @@ public final class Peer {
     long reachableSinceMillis = Scheduler.DISTANT_PAST;
     private long recoveredMillis = Scheduler.DISTANT_PAST;
 
+    private int distanceClass = -1;
     private final String name;
     private final long nameHash;
     private final String ownSite;
@@ -118,18 +119,6 @@ public final class Peer {
 
     /** Returns 0 for a near peer, one more for each fourfold round trip, and -1 if the distance is unknown. */
     public int getDistanceClass() {
-        String site = descriptor == null ? "" : descriptor.site();
-        boolean labeled = !site.isEmpty() && !ownSite.isEmpty();
-        if (labeled && site.equals(ownSite)) {
-            return 0;
-        }
-        if (minRoundTripMillis < 0) {
-            return labeled ? 1 : -1;
-        }
-        int distanceClass = labeled ? 1 : 0;
-        for (int limit = NEAR_ROUND_TRIP_MILLIS; limit <= Math.min(minRoundTripMillis, 10_000); limit *= 4) {
-            distanceClass++;
-        }
         return distanceClass;
     }
 
@@ -164,9 +153,15 @@ public final class Peer {
         return 3L * minRoundTripMillis / 2;
     }
 
+    void setDescriptor(Descriptor value) {
+        descriptor = value;
+        distanceClass = classifyDistance();
+    }
+
     void recordRoundTrip(int millis) {
         roundTripMillis = millis;
         minRoundTripMillis = minRoundTripMillis < 0 ? millis : Math.min(minRoundTripMillis, millis);
+        distanceClass = classifyDistance();
     }
 
     void recordReached(long now) {
@@ -185,6 +180,22 @@ public final class Peer {
         if (failureCount++ == 0) {
             failedSinceWallMillis = wallMillis;
         }
+    }
+
+    private int classifyDistance() {
+        String site = descriptor == null ? "" : descriptor.site();
+        boolean labeled = !site.isEmpty() && !ownSite.isEmpty();
+        if (labeled && site.equals(ownSite)) {
+            return 0;
+        }
+        if (minRoundTripMillis < 0) {
+            return labeled ? 1 : -1;
+        }
+        int result = labeled ? 1 : 0;
+        for (int limit = NEAR_ROUND_TRIP_MILLIS; limit <= Math.min(minRoundTripMillis, 10_000); limit *= 4) {
+            result++;
+        }
+        return result;
     }
 
     @Override

@@ -3,10 +3,8 @@ package org.dunmore.weft.federation.peer;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -51,6 +49,7 @@ public final class PeerManager {
     private static final int MIN_CONNECTION_COUNT = 2;
     private static final long RECONNECTION_MILLIS = 20_000;
     private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
+    private static final long CONGESTION_SAMPLE_MILLIS = 100;
     private static final double PING_ROUNDS_PER_SECOND = 0.1;
 
     /** Receives what concerns rooms and requests. */
@@ -88,6 +87,9 @@ public final class PeerManager {
     private final Alarm heartbeatAlarm;
     private long lastConnectionId;
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
+    private long congestionMeasuredMillis = Scheduler.DISTANT_PAST;
+    private long maxCongestionMillis;
+    private long secondCongestionMillis;
     private boolean storageAvailable = true;
 
     public PeerManager(NodeContext context, Listener listener) {
@@ -219,20 +221,6 @@ public final class PeerManager {
         return Math.max(1, directory.getPeers().size() / LINK_SHARE_SERVER_COUNT);
     }
 
-    /** Returns the lesser of the numbers of peers known to be over a long round trip, and known not to be. */
-    int countSmallerSide() {
-        int distantCount = 0;
-        int localCount = 0;
-        for (Peer peer : directory.getPeers()) {
-            if (peer.hasLongRoundTrip()) {
-                distantCount++;
-            } else if (peer.getDistanceClass() >= 0) {
-                localCount++;
-            }
-        }
-        return Math.min(distantCount, localCount);
-    }
-
     /**
      * Returns the {@link Connection#getCongestionMillis} of the link that a heal is using, or 0 outside a heal. It is the
      * second highest over a long round trip, since one peer can be late on purpose.
@@ -243,19 +231,28 @@ public final class PeerManager {
                 && now - listener.getLastBulkMillis() > MAX_BULK_PAUSE_MILLIS) {
             return 0;
         }
-        return listCongestionMillis().skip(1).findFirst().orElse(0L);
+        measureCongestion(now);
+        return secondCongestionMillis;
     }
 
     /** Returns the highest congestion over a long round trip. Use it only where a false value does no harm. */
     long getMaxCongestionMillis() {
-        return listCongestionMillis().findFirst().orElse(0L);
+        measureCongestion(scheduler.getNow());
+        return maxCongestionMillis;
     }
 
-    private Stream<Long> listCongestionMillis() {
-        return connections.values().stream()
-                .filter(connection -> !connection.getPeer().hasShortRoundTrip())
-                .map(Connection::getCongestionMillis)
-                .sorted(Comparator.reverseOrder());
+    private void measureCongestion(long now) {
+        if (now - congestionMeasuredMillis < CONGESTION_SAMPLE_MILLIS) {
+            return;
+        }
+        congestionMeasuredMillis = now;
+        maxCongestionMillis = 0;
+        secondCongestionMillis = 0;
+        for (Connection connection : connections.values()) {
+            long millis = connection.getPeer().hasShortRoundTrip() ? 0 : connection.getCongestionMillis();
+            secondCongestionMillis = Math.clamp(millis, secondCongestionMillis, maxCongestionMillis);
+            maxCongestionMillis = Math.max(maxCongestionMillis, millis);
+        }
     }
 
     long allocateConnectionId() {

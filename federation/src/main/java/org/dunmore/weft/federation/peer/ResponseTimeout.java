@@ -18,7 +18,7 @@ final class ResponseTimeout {
     private static final long FIRST_CONGESTION_MILLIS = 1500;
     private static final int CONGESTION_GROWTH_FACTOR = 3;
     private static final long JITTER_MILLIS = 100;
-    private static final double SLACK_HALF_LIFE_MILLIS = 20_000;
+    private static final long SLACK_HALF_LIFE_MILLIS = 20_000;
 
     // After a heal all rooms reconnect at once, so a new connection over a shared link may lose several retransmissions
     // in a row. This slack lasts until the link has shown that it is fast.
@@ -91,9 +91,9 @@ final class ResponseTimeout {
         }
     }
 
+    /** Halves {@code slackMillis} in each half-life, linearly within one. Every request and room update calls this. */
     private static long computeDecay(long slackMillis, long elapsedMillis) {
-        return slackMillis == 0
-                ? 0
-                : (long) (slackMillis * StrictMath.pow(0.5, elapsedMillis / SLACK_HALF_LIFE_MILLIS));
+        long halved = slackMillis >> Math.min(elapsedMillis / SLACK_HALF_LIFE_MILLIS, Long.SIZE - 1);
+        return halved - halved * (elapsedMillis % SLACK_HALF_LIFE_MILLIS) / (2 * SLACK_HALF_LIFE_MILLIS);
     }
 }
