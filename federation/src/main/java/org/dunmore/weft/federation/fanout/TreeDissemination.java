@@ -65,6 +65,10 @@ public final class TreeDissemination implements Dissemination {
 
     private long connectingSinceMillis;
     private boolean distancesPending;
+    /** The room's length at the last update, and at the last with a parent or else the first. */
+    private int probedLength;
+
+    private int lengthWithParent = Integer.MAX_VALUE;
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.context = context;
@@ -93,6 +97,8 @@ public final class TreeDissemination implements Dissemination {
         timing.countMembers();
         List<Peer> neighbors = selectNeighbors(now);
         updateParent(neighbors, now);
+        probedLength = replica.getRoom().getLength();
+        lengthWithParent = parent == null ? Math.min(lengthWithParent, probedLength) : probedLength;
         boolean searching = failover.updateStandby(parent, neighbors, now) || (parent == null && !candidates.isEmpty());
         long nextMillis = bridgeFinder.updateBridge(now);
         setLinkModes(neighbors, now);
@@ -152,12 +158,7 @@ public final class TreeDissemination implements Dissemination {
         }
         distancesPending = probeCount > 0;
         if (usable.isEmpty()) {
-            // Nearly every server tops some small room.
-            for (Peer candidate : failed) {
-                boolean fast = rankedMembers.size() >= LARGE_ROOM_SIZE
-                        || (directory.getPeers().size() <= LARGE_ROOM_SIZE && !candidate.hasLongRoundTrip());
-                dialer.renewDemand(candidate, fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE);
-            }
+            failed.forEach(candidate -> dialer.renewDemand(candidate, selectParentProbe(candidate)));
         } else if (nearCount < NEIGHBOR_COUNT) {
             boolean needsStandby = usable.size() == 1 && failover.isLargeGapInTransit(now);
             // The top server of a site must find a near candidate before a gap starts to cross from a far one.
@@ -173,6 +174,19 @@ public final class TreeDissemination implements Dissemination {
         usable.sort(Comparator.comparingInt(Peer::getDistanceClass)
                 .thenComparing(peer -> !peer.isConnected() && isRecentlyRecovered(peer, now)));
         return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
+    }
+
+    private Dialer.Demand selectParentProbe(Peer candidate) {
+        int length = replica.getRoom().getLength();
+        if (length > probedLength
+                && length - lengthWithParent >= Failover.LARGE_GAP_EVENT_COUNT
+                && candidate.hasShortRoundTrip()) {
+            return Dialer.Demand.GAP_PROBE;
+        }
+        // Nearly every server tops some small room.
+        boolean fast = rankedMembers.size() >= LARGE_ROOM_SIZE
+                || (directory.getPeers().size() <= LARGE_ROOM_SIZE && !candidate.hasLongRoundTrip());
+        return fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE;
     }
 
     private void updateParent(List<Peer> neighbors, long now) {

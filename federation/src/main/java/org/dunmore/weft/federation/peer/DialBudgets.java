@@ -7,6 +7,7 @@ final class DialBudgets {
     static final long FAST_RETRY_MILLIS = 200;
     static final long SLOW_RETRY_MILLIS = 2000;
 
+    private static final long GAP_RETRY_MILLIS = 50;
     private static final long METERED_FAST_RETRY_MILLIS = 2500;
     private static final long METERED_SLOW_RETRY_MILLIS = 30_000;
     /** After a success over a long round trip, the other probes pause for this long. */
@@ -18,6 +19,7 @@ final class DialBudgets {
     private static final double FIRST_DIAL_RATE = 30;
     private static final double NEAR_HANDSHAKE_RATE = 2;
     private static final double FAR_HANDSHAKE_RATE = 1 / 12.0;
+    private static final double GAP_PROBE_RATE = 20;
     private static final double FAST_PROBE_RATE = 5;
     private static final double PARENT_PROBE_RATE = 1;
     private static final double LOCAL_PROBE_RATE = 4;
@@ -32,6 +34,7 @@ final class DialBudgets {
     private final TokenBucket firstDials = new TokenBucket(FIRST_DIAL_RATE, 2 * FIRST_DIAL_RATE);
     private final TokenBucket nearHandshakes = new TokenBucket(NEAR_HANDSHAKE_RATE, 4 * NEAR_HANDSHAKE_RATE);
     private final TokenBucket farHandshakes = new TokenBucket(FAR_HANDSHAKE_RATE, 1);
+    private final TokenBucket gapProbes = new TokenBucket(GAP_PROBE_RATE, 2);
     private final TokenBucket fastProbes = new TokenBucket(FAST_PROBE_RATE, 2);
     private final TokenBucket parentProbes = new TokenBucket(PARENT_PROBE_RATE, 2);
     private final TokenBucket localProbes = new TokenBucket(LOCAL_PROBE_RATE, 1);
@@ -91,6 +94,9 @@ final class DialBudgets {
         if (metered) {
             return target.isUrgent(now) ? meteredParentProbes : meteredProbes;
         }
+        if (target.hasDemand(Dialer.Demand.GAP_PROBE, now)) {
+            return gapProbes;
+        }
         if (target.isUrgent(now)) {
             return target.hasDemand(Dialer.Demand.FAST_PROBE, now) ? fastProbes : parentProbes;
         }
@@ -111,7 +117,11 @@ final class DialBudgets {
         if (metered || peer.isMetered()) {
             return target.isUrgent(now) ? METERED_FAST_RETRY_MILLIS : METERED_SLOW_RETRY_MILLIS;
         }
-        return target.isUrgent(now) && !peer.handshakeFailed ? FAST_RETRY_MILLIS : SLOW_RETRY_MILLIS;
+        return target.isUrgent(now) && !peer.handshakeFailed ? getUrgentRetryMillis(target, now) : SLOW_RETRY_MILLIS;
+    }
+
+    static long getUrgentRetryMillis(DialTarget target, long now) {
+        return target.hasDemand(Dialer.Demand.GAP_PROBE, now) ? GAP_RETRY_MILLIS : FAST_RETRY_MILLIS;
     }
 
     private static boolean isRetry(DialTarget target) {

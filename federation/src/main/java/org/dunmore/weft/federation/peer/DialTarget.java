@@ -43,6 +43,7 @@ final class DialTarget {
 
     boolean isUrgent(long now) {
         return hasDemand(Dialer.Demand.CONNECT, now)
+                || hasDemand(Dialer.Demand.GAP_PROBE, now)
                 || hasDemand(Dialer.Demand.FAST_PROBE, now)
                 || hasDemand(Dialer.Demand.PARENT_PROBE, now);
     }

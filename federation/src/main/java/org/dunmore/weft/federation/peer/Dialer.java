@@ -28,6 +28,8 @@ public final class Dialer {
         PARENT_PROBE,
         /** The same, five times a second. Few servers may ask for it, or their probes would fill a slow link. */
         FAST_PROBE,
+        /** The same, twenty times a second, because a large gap is growing and a probe crosses no slow link. */
+        GAP_PROBE,
         /** Connect when the handshake will not compete with a heal. */
         LAZY_CONNECT,
         CONNECT
@@ -223,7 +225,7 @@ public final class Dialer {
             return dueMillis;
         }
         startDial(target, now);
-        return now + DialBudgets.FAST_RETRY_MILLIS;
+        return now + DialBudgets.getUrgentRetryMillis(target, now);
     }
 
     private void startDial(DialTarget target, long now) {

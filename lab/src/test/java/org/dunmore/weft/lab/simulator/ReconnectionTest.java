@@ -55,6 +55,30 @@ class ReconnectionTest {
         assertThat(dialDurations).hasSizeGreaterThan(50).allMatch(millis -> millis < 2000);
     }
 
+    @Test
+    void growingGapStartsToHealWithinATenthOfASecondAndThenProbesLess() {
+        Fixture fixture = Fixture.createFixture(2);
+        Simulation simulation = fixture.simulation();
+        List<SimulatedServer> servers = simulation.getServers();
+        for (int round = 0; round < 5; round++) {
+            splitPair(fixture, 10_000);
+            fixture.sendMessages(0, 4096);
+            fixture.sendMessages(1, 4096);
+            simulation.runFor(5000);
+            long idleDialCount = fixture.getNetwork().countDials(servers, servers);
+            simulation.runFor(10_000);
+            assertThat(fixture.getNetwork().countDials(servers, servers) - idleDialCount).isLessThan(100);
+            splitPair(fixture, 1000 + 40 * round);
+            int length = fixture.getRoom(0).getLength();
+
+            fixture.getNetwork().healNetwork();
+
+            assertThat(simulation.runUntil(() -> fixture.getRoom(0).getLength() > length, 60_000, () -> "no pack"))
+                    .isLessThan(100);
+            fixture.awaitConvergence(0, 1);
+        }
+    }
+
     private static Fixture createDistantPair(Simulation simulation, int roundTripMillis) {
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 10_000_000, roundTripMillis, 0);
         return Fixture.createFixture(simulation, 2);
