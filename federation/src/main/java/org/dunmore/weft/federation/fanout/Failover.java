@@ -57,7 +57,8 @@ final class Failover {
             standby = null;
             return false;
         }
-        List<Peer> others = neighbors.stream().filter(peer -> !peer.equals(parent)).toList();
+        List<Peer> others =
+                neighbors.stream().filter(peer -> !peer.equals(parent)).toList();
         boolean distant = !others.isEmpty() && others.getFirst().hasLongRoundTrip();
         boolean guardsGap = distant && isLargeGapInTransit(now);
         if (guardsGap) {
@@ -70,7 +71,10 @@ final class Failover {
             boolean cheap = distant ? guardsGap : now - replica.getLastBulkMillisOfAnyRoom() >= GAP_MILLIS;
             standby = cheap ? findStandby(others, now) : null;
             if (standby != null) {
-                LOG.debug("Following {} in {} while the parent is overdue", standby.getName(), replica.getRoom().getId());
+                LOG.debug(
+                        "Following {} in {} while the parent is overdue",
+                        standby.getName(),
+                        replica.getRoom().getId());
             }
         }
         return guardsGap || connection.isOverdue();
@@ -79,7 +83,8 @@ final class Failover {
     private static @Nullable Peer findStandby(List<Peer> others, long now) {
         for (Peer peer : others) {
             Connection connection = peer.getConnection();
-            if (connection != null && peer.getDistanceClass() == others.getFirst().getDistanceClass()) {
+            if (connection != null
+                    && peer.getDistanceClass() == others.getFirst().getDistanceClass()) {
                 if (peer.hasLongRoundTrip() || connection.wasHeardSince(now - MAX_SILENCE_MILLIS)) {
                     return peer;
                 }

@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
-import org.dunmore.weft.federation.peer.PeerCounts;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerCounts;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
@@ -51,9 +51,7 @@ final class LinkTiming {
         long interval = far ? FAR_INTERVAL_MILLIS : NEAR_INTERVAL_MILLIS;
         return switch (link.getMode()) {
             case LAZY ->
-                metered || link.getPeer().isMetered()
-                        ? NEAR_INTERVAL_MILLIS
-                        : far ? FAR_LAZY_INTERVAL_MILLIS : NEAR_LAZY_INTERVAL_MILLIS;
+                metered || link.getPeer().isMetered() ? NEAR_INTERVAL_MILLIS : far ? FAR_LAZY_INTERVAL_MILLIS : NEAR_LAZY_INTERVAL_MILLIS;
             case EAGER -> interval;
             case NONE ->
                 Math.clamp(

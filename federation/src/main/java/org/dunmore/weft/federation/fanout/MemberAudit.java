@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation.fanout;
 
-import org.dunmore.weft.federation.admission.TokenBucket;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -52,8 +52,7 @@ public final class MemberAudit {
     public void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
         scheduler.scheduleAction(
-                scheduler.getNow() + MIN_INTERVAL_MILLIS + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS),
-                () -> {
+                scheduler.getNow() + MIN_INTERVAL_MILLIS + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS), () -> {
                     auditNextPeer(scheduler.getNow());
                     scheduleAudit();
                 });
@@ -71,7 +70,8 @@ public final class MemberAudit {
             return;
         }
         boolean idleAuditDue = idleAudits.tryAcquire(now);
-        if (!idleAuditDue && (now - replicator.getLastAppendMillis() >= ACTIVE_MILLIS || !activeAudits.tryAcquire(now))) {
+        if (!idleAuditDue
+                && (now - replicator.getLastAppendMillis() >= ACTIVE_MILLIS || !activeAudits.tryAcquire(now))) {
             return;
         }
         boolean smallRoomsOnly = context.settings().metered() && !idleAuditDue;

@@ -97,7 +97,8 @@ public final class Connection {
         openedMillis = scheduler.getNow();
         lastHeardMillis = openedMillis;
         lastUsedMillis = openedMillis;
-        responseTimeout = new ResponseTimeout(peer, PeerCounts.countPeers(manager.getDirectory().getPeers()).getSmallerSideCount(), openedMillis);
+        responseTimeout = new ResponseTimeout(
+                peer, PeerCounts.countPeers(manager.getDirectory().getPeers()).getSmallerSideCount(), openedMillis);
         livenessAlarm = new Alarm(scheduler, this::checkLiveness);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }
@@ -190,6 +191,7 @@ public final class Connection {
     }
 
     public void scheduleOutbound(StreamWorker stream) {
+        markUsed();
         outboundStreams.add(stream);
         manager.activateOutbound(this);
     }

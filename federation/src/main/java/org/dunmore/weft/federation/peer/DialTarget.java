@@ -20,7 +20,8 @@ final class DialTarget {
         this.peer = peer;
     }
 
-    @SuppressWarnings("EnumOrdinal") // A split renews thousands of demands a second, and an EnumMap would box each time.
+    @SuppressWarnings(
+            "EnumOrdinal") // A split renews thousands of demands a second, and an EnumMap would box each time.
     void renewDemand(Dialer.Demand demand, long now) {
         lastLeaseEnd = now + Dialer.LEASE_MILLIS;
         leaseEnds[demand.ordinal()] = lastLeaseEnd;

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.peer;
 
-import org.dunmore.weft.federation.admission.TokenBucket;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -44,6 +44,10 @@ public final class PeerManager {
     private static final long MAX_SILENCE_BEHIND_NAT_MILLIS = 45_000;
 
     private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+    /** Longer than the 30 s in which a room renews the use of its links. */
+    private static final long SHORT_IDLE_TIMEOUT_MILLIS = 40_000;
+
+    private static final int MANY_CONNECTIONS_COUNT = 32;
     private static final double LINK_SHARE_SERVER_COUNT = 32;
     private static final long FAR_SILENCE_MILLIS = 15_000;
     private static final int MIN_CONNECTION_COUNT = 2;
@@ -390,7 +394,7 @@ public final class PeerManager {
         boolean metered = context.settings().metered();
         Connection longestSilent = null;
         for (Connection connection : getConnections()) {
-            if (now - connection.lastUsedMillis > IDLE_TIMEOUT_MILLIS && connections.size() > MIN_CONNECTION_COUNT) {
+            if (now - connection.lastUsedMillis > getIdleTimeoutMillis(connection.getPeer())) {
                 closeConnection(connection, false, "idle");
             } else if ((metered || now - connection.lastHeardMillis >= getPermittedSilence(connection.getPeer()))
                     && (longestSilent == null || connection.lastHeardMillis < longestSilent.lastHeardMillis)) {
@@ -409,6 +413,16 @@ public final class PeerManager {
             longestSilent.checkAlive(HEARTBEAT_INTERVAL_MILLIS);
         }
         heartbeatAlarm.wakeAfter(metered ? METERED_HEARTBEAT_INTERVAL_MILLIS : HEARTBEAT_INTERVAL_MILLIS);
+    }
+
+    /** A server with many connections keeps an unused one only while it is expensive to open again. */
+    private long getIdleTimeoutMillis(Peer peer) {
+        if (connections.size() <= MIN_CONNECTION_COUNT) {
+            return Scheduler.NEVER;
+        }
+        return connections.size() > MANY_CONNECTIONS_COUNT && peer.hasShortRoundTrip()
+                ? SHORT_IDLE_TIMEOUT_MILLIS
+                : IDLE_TIMEOUT_MILLIS;
     }
 
     private double getPermittedSilence(Peer peer) {

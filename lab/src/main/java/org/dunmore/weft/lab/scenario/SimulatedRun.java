@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.scenario;
 
-import org.dunmore.weft.federation.peer.PeerStatus;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.hostile.HostileProtocol;

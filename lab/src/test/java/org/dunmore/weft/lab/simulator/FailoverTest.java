@@ -22,12 +22,15 @@ class FailoverTest {
 
     @Test
     void sideDeliversAcrossACutBeforeTheResponseTimeout() {
-        Fixture fixture = Fixture.createFixture(2 * SIDE_SIZE);
+        int sideSize = 24;
+        Fixture fixture = Fixture.createFixture(2 * sideSize);
         Simulation simulation = fixture.simulation();
-        fixture.splitNetwork(IntStream.range(0, SIDE_SIZE).map(index -> 2 * index).toArray());
+        fixture.splitNetwork(
+                IntStream.range(0, sideSize).map(index -> 2 * index).toArray());
         long startMillis = simulation.getNowMillis();
 
-        List<EventId> eventIds = IntStream.range(0, 2 * SIDE_SIZE).mapToObj(fixture::sendMessage).toList();
+        List<EventId> eventIds =
+                IntStream.range(0, 2 * sideSize).mapToObj(fixture::sendMessage).toList();
 
         for (int sender = 0; sender < eventIds.size(); sender++) {
             for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
@@ -42,7 +45,8 @@ class FailoverTest {
     void pausedEndOfATransferIsReplacedBeforeItTimesOut(int seed, int side) {
         long undisturbedMillis = healSatellite(seed, side, _ -> {});
 
-        long pausedMillis = healSatellite(seed, side, server -> server.getProcess().setPaused(true));
+        long pausedMillis =
+                healSatellite(seed, side, server -> server.getProcess().setPaused(true));
 
         // Slow start on the new connection takes 3 s of this. Waiting for the timeouts cost about 10 s.
         assertThat(pausedMillis - undisturbedMillis).isLessThan(5500);
@@ -77,14 +81,18 @@ class FailoverTest {
         });
         fixture.getNetwork().healNetwork();
         long millis = simulation.runUntil(
-                () -> sentBytes.values().stream().anyMatch(bytes -> bytes > INTERRUPT_BYTES), 60_000, () -> "no transfer");
-        SimulatedServer end = Collections.max(sentBytes.entrySet(), Map.Entry.comparingByValue()).getKey();
+                () -> sentBytes.values().stream().anyMatch(bytes -> bytes > INTERRUPT_BYTES),
+                60_000,
+                () -> "no transfer");
+        SimulatedServer end = Collections.max(sentBytes.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
         fault.accept(end);
         return millis
                 + simulation.runUntil(
                         () -> simulation.getServers().stream()
                                 .filter(server -> !server.equals(end))
-                                .allMatch(server -> lastIds.stream().allMatch(id -> server.hasEvent(fixture.roomId(), id))),
+                                .allMatch(server ->
+                                        lastIds.stream().allMatch(id -> server.hasEvent(fixture.roomId(), id))),
                         60_000,
                         () -> "a server lacks the other side's gap");
     }

@@ -33,7 +33,8 @@ class ReconnectionTest {
             fixture.getNetwork().healNetwork();
             simulation.runFor(20_000);
 
-            assertThat(simulation.hasConverged(fixture.roomId(), simulation.getServers())).isTrue();
+            assertThat(simulation.hasConverged(fixture.roomId(), simulation.getServers()))
+                    .isTrue();
             assertThat(connectionMillis.getLast() - connectionMillis.getFirst())
                     .as("time between the first and last connection in round %d", round)
                     .isLessThanOrEqualTo(650);
@@ -44,7 +45,9 @@ class ReconnectionTest {
     void dialThatRepeatedItsSynTwiceIsNotSecured() {
         Simulation simulation = new Simulation(1, 2);
         List<Long> dialDurations = new ArrayList<>();
-        simulation.getServers().forEach(server -> server.setProtocolWrapper(process -> recordSecuredDials(process, dialDurations)));
+        simulation
+                .getServers()
+                .forEach(server -> server.setProtocolWrapper(process -> recordSecuredDials(process, dialDurations)));
         Fixture fixture = createDistantPair(simulation, 200);
         for (int round = 0; round < 50; round++) {
             splitPair(fixture, 20_000 + 170 * round);
@@ -67,7 +70,8 @@ class ReconnectionTest {
             simulation.runFor(5000);
             long idleDialCount = fixture.getNetwork().countDials(servers, servers);
             simulation.runFor(10_000);
-            assertThat(fixture.getNetwork().countDials(servers, servers) - idleDialCount).isLessThan(100);
+            assertThat(fixture.getNetwork().countDials(servers, servers) - idleDialCount)
+                    .isLessThan(100);
             splitPair(fixture, 1000 + 40 * round);
             int length = fixture.getRoom(0).getLength();
 
@@ -80,7 +84,9 @@ class ReconnectionTest {
     }
 
     private static Fixture createDistantPair(Simulation simulation, int roundTripMillis) {
-        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 10_000_000, roundTripMillis, 0);
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0), simulation.selectServers(1), 10_000_000, roundTripMillis, 0);
         return Fixture.createFixture(simulation, 2);
     }
 

@@ -19,7 +19,9 @@ class UpkeepTest {
 
         simulation.runFor(120_000);
 
-        assertThat(servers).allMatch(server ->
-                fixture.getNetwork().countHandshakes(servers, List.of(server)) - formerCounts[server.getIndex()] <= 6);
+        assertThat(servers)
+                .allMatch(server ->
+                        fixture.getNetwork().countHandshakes(servers, List.of(server)) - formerCounts[server.getIndex()]
+                                <= 6);
     }
 }

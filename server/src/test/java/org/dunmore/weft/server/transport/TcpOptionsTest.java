@@ -11,7 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TcpOptionsTest {
-    private static final RawUnixChannelOption CONGESTION_CONTROL = new RawUnixChannelOption("TEST_CONGESTION", 6, 13, 16);
+    private static final RawUnixChannelOption CONGESTION_CONTROL =
+            new RawUnixChannelOption("TEST_CONGESTION", 6, 13, 16);
 
     @ParameterizedTest
     @CsvSource({"199, reno", "600, bbr"})
@@ -25,7 +26,11 @@ class TcpOptionsTest {
             TcpOptions.restartBbr(channel, roundTripMillis);
 
             ByteBuffer selected = channel.config().getOption(CONGESTION_CONTROL);
-            assertThat(StandardCharsets.UTF_8.decode(selected.clear()).toString().trim()).isEqualTo(expectedAlgorithm);
+            assertThat(StandardCharsets.UTF_8
+                            .decode(selected.clear())
+                            .toString()
+                            .trim())
+                    .isEqualTo(expectedAlgorithm);
         } finally {
             channel.unsafe().closeForcibly();
         }
