@@ -4,6 +4,7 @@ import java.util.List;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Follows a second neighbor, the standby, from when the parent's response is overdue until it arrives or times out.
  *
  * <p>The parent may only be short of CPU, so this is limited to where a needless standby costs little: over a short round
- * trip while the server receives no gap, and for a large gap over a long round trip, where slow start limits the copy.
+ * trip outside a heal, and for a large gap over a long round trip, where slow start limits the copy.
  */
 final class Failover {
     private static final Logger LOG = LoggerFactory.getLogger(Failover.class);
@@ -25,14 +26,14 @@ final class Failover {
     /** A cut may have taken several neighbors, so a near one serves only if it was heard within this time. */
     private static final long MAX_SILENCE_MILLIS = 500;
 
-    private final Dialer dialer;
+    private final PeerManager peers;
     private final RoomReplica replica;
     private final boolean metered;
     private long largeGapEndMillis = Scheduler.DISTANT_PAST;
     private @Nullable Peer standby;
 
-    Failover(Dialer dialer, RoomReplica replica, boolean metered) {
-        this.dialer = dialer;
+    Failover(PeerManager peers, RoomReplica replica, boolean metered) {
+        this.peers = peers;
         this.replica = replica;
         this.metered = metered;
     }
@@ -62,13 +63,13 @@ final class Failover {
         boolean distant = !others.isEmpty() && others.getFirst().hasLongRoundTrip();
         boolean guardsGap = distant && isLargeGapInTransit(now);
         if (guardsGap) {
-            dialer.renewDemand(others.getFirst(), Dialer.Demand.CONNECT);
+            peers.getDialer().renewDemand(others.getFirst(), Dialer.Demand.CONNECT);
             connection.checkAlive(MAX_SILENCE_MILLIS / 2);
         }
         if (!connection.isOverdue()) {
             standby = null;
-        } else if (standby == null || !standby.isConnected() || !others.contains(standby)) {
-            boolean cheap = distant ? guardsGap : now - replica.getLastBulkMillisOfAnyRoom() >= GAP_MILLIS;
+        } else if (standby == null || !standby.isConnected() || standby.isOverdue() || !others.contains(standby)) {
+            boolean cheap = distant ? guardsGap : !peers.isHealing();
             standby = cheap ? findStandby(others, now) : null;
             if (standby != null) {
                 LOG.debug(
@@ -84,6 +85,7 @@ final class Failover {
         for (Peer peer : others) {
             Connection connection = peer.getConnection();
             if (connection != null
+                    && !connection.isOverdue()
                     && peer.getDistanceClass() == others.getFirst().getDistanceClass()) {
                 if (peer.hasLongRoundTrip() || connection.wasHeardSince(now - MAX_SILENCE_MILLIS)) {
                     return peer;

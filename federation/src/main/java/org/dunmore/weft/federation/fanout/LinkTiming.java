@@ -51,7 +51,9 @@ final class LinkTiming {
         long interval = far ? FAR_INTERVAL_MILLIS : NEAR_INTERVAL_MILLIS;
         return switch (link.getMode()) {
             case LAZY ->
-                metered || link.getPeer().isMetered() ? NEAR_INTERVAL_MILLIS : far ? FAR_LAZY_INTERVAL_MILLIS : NEAR_LAZY_INTERVAL_MILLIS;
+                metered || link.getPeer().isMetered()
+                        ? NEAR_INTERVAL_MILLIS
+                        : far ? FAR_LAZY_INTERVAL_MILLIS : NEAR_LAZY_INTERVAL_MILLIS;
             case EAGER -> interval;
             case NONE ->
                 Math.clamp(

@@ -46,6 +46,7 @@ public final class TreeDissemination implements Dissemination {
     private static final long RECOVERY_MILLIS = 15_000;
 
     private final NodeContext context;
+    private final PeerManager peers;
     private final Directory directory;
     private final Dialer dialer;
     private final RoomReplica replica;
@@ -72,6 +73,7 @@ public final class TreeDissemination implements Dissemination {
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.context = context;
+        this.peers = peers;
         this.replica = replica;
         directory = peers.getDirectory();
         dialer = peers.getDialer();
@@ -79,7 +81,7 @@ public final class TreeDissemination implements Dissemination {
         presence = new PresenceMap(context.scheduler(), replica, self);
         bridgeFinder = new BridgeFinder(context.scheduler(), dialer, replica, presence);
         timing = new LinkTiming(replica, presence, context.settings().metered());
-        failover = new Failover(dialer, replica, context.settings().metered());
+        failover = new Failover(peers, replica, context.settings().metered());
     }
 
     @Override
@@ -151,7 +153,7 @@ public final class TreeDissemination implements Dissemination {
             } else if (candidate.getDistanceClass() < 0) {
                 dialer.renewDemand(candidate, Dialer.Demand.PROBE);
                 probeCount++;
-            } else if (!replica.isSuspended(candidate) && !candidate.isOverdue()) {
+            } else if (!replica.isSuspended(candidate) && (!candidate.isOverdue() || peers.isHealing())) {
                 usable.add(candidate);
                 nearCount += candidate.isFar() ? 0 : 1;
             }

@@ -213,6 +213,13 @@ public final class PeerManager {
         return !inboundQueue.isEmpty() || !outboundQueue.isEmpty();
     }
 
+    /** Returns whether a peer has just come back or a gap is arriving. Links and neighbors may then be overloaded. */
+    public boolean isHealing() {
+        long now = scheduler.getNow();
+        return now - lastRecoveryMillis <= RECONNECTION_MILLIS
+                || now - listener.getLastBulkMillis() <= MAX_BULK_PAUSE_MILLIS;
+    }
+
     public boolean isStorageAvailable() {
         return storageAvailable;
     }
@@ -230,13 +237,8 @@ public final class PeerManager {
      * second highest over a long round trip, since one peer can be late on purpose.
      */
     long getCongestionMillis() {
-        long now = scheduler.getNow();
-        if (now - lastRecoveryMillis > RECONNECTION_MILLIS
-                && now - listener.getLastBulkMillis() > MAX_BULK_PAUSE_MILLIS) {
-            return 0;
-        }
-        measureCongestion(now);
-        return secondCongestionMillis;
+        measureCongestion(scheduler.getNow());
+        return isHealing() ? secondCongestionMillis : 0;
     }
 
     /** Returns the highest congestion over a long round trip. Use it only where a false value does no harm. */
@@ -302,7 +304,7 @@ public final class PeerManager {
     }
 
     void handleOverdue(Connection connection) {
-        if (connection.getPeer().hasShortRoundTrip()) {
+        if (connection.getPeer().hasShortRoundTrip() && !isHealing()) {
             pingPeers(overduePings, Peer::hasShortRoundTrip, 0);
         }
         listener.onPeerChanged(connection.getPeer());

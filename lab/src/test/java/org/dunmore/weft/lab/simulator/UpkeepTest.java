@@ -3,10 +3,23 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.junit.jupiter.api.Test;
 
 /** The connections and traffic that servers keep up without events. */
 class UpkeepTest {
+    /** Every server has connected to server 0, which is its seed and the source of its join. */
+    @Test
+    void serverWithManyConnectionsClosesUnusedOnesWithinAMinute() {
+        Fixture fixture = Fixture.createFixture(60);
+
+        fixture.simulation().runFor(50_000);
+
+        assertThat(fixture.getServer(0).getNode().getPeerStatuses())
+                .filteredOn(PeerStatus::connected)
+                .hasSizeLessThanOrEqualTo(32);
+    }
+
     @Test
     void idleAuditsSpreadOverTheMembers() {
         Fixture fixture = Fixture.createFixture(40);
