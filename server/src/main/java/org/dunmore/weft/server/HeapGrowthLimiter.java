@@ -7,8 +7,8 @@ import java.lang.ref.WeakReference;
 /**
  * Makes {@code -Xms} a soft limit on the heap. The serial collector fills the heap with garbage up to {@code -Xmx} before
  * its first full collection, so a low {@code -Xmx} would be the only way to bound resident memory, and a peak of live data
- * would then end the process. This thread instead requests a full collection whenever the heap has grown; that collection
- * resizes the heap to fit the live data. See journal/jvm-options.md.
+ * would then end the process. This thread instead requests a full collection when {@link CollectionPolicy} says so; that
+ * collection resizes the heap to fit the live data. See journal/jvm-options.md.
  */
 final class HeapGrowthLimiter {
     private static final int MAX_CHECK_INTERVAL_MILLIS = 100;
@@ -16,13 +16,13 @@ final class HeapGrowthLimiter {
     private HeapGrowthLimiter() {}
 
     static void startThread() {
-        Thread.ofPlatform().name("weft-heap").daemon().start(HeapGrowthLimiter::collectOnGrowth);
+        Thread.ofPlatform().name("weft-heap").daemon().start(HeapGrowthLimiter::runCollections);
     }
 
-    private static void collectOnGrowth() {
+    private static void runCollections() {
         Runtime runtime = Runtime.getRuntime();
         ReferenceQueue<Object> queue = new ReferenceQueue<>();
-        long acceptedBytes = runtime.totalMemory();
+        CollectionPolicy policy = new CollectionPolicy(runtime.totalMemory(), System.nanoTime());
         try {
             while (true) {
                 // The next collection clears this reference, unless it promotes it first; the timeout covers that.
@@ -32,13 +32,19 @@ final class HeapGrowthLimiter {
                 } finally {
                     Reference.reachabilityFence(sentinel);
                 }
-                if (runtime.totalMemory() > acceptedBytes) {
+                long startNanos = System.nanoTime();
+                if (policy.isCollectionDue(runtime.totalMemory(), getUsedBytes(runtime), startNanos)) {
                     System.gc();
-                    acceptedBytes = runtime.totalMemory();
+                    policy.recordCollection(
+                            runtime.totalMemory(), getUsedBytes(runtime), startNanos, System.nanoTime());
                 }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private static long getUsedBytes(Runtime runtime) {
+        return runtime.totalMemory() - runtime.freeMemory();
     }
 }
