@@ -173,10 +173,8 @@ public final class TreeDissemination implements Dissemination {
             }
         }
         // After a heal, working links are not exchanged for new ones across the link until its gaps have crossed.
-        // Rooms share the connections to other sites.
         usable.sort(Comparator.comparingInt(Peer::getDistanceClass)
-                .thenComparing(peer -> !peer.isConnected() && isRecentlyRecovered(peer, now))
-                .thenComparing(peer -> peer.isFar() && !peer.isDialed()));
+                .thenComparing(peer -> !peer.isConnected() && isRecentlyRecovered(peer, now)));
         return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
     }
 

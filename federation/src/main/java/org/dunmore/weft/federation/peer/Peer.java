@@ -84,11 +84,6 @@ public final class Peer {
         return connection != null && connection.isOverdue();
     }
 
-    /** Returns whether there is a connection that this server opened. A hostile peer cannot bring that about. */
-    public boolean isDialed() {
-        return connection != null && connection.outbound;
-    }
-
     public boolean isMetered() {
         return descriptor != null && descriptor.metered();
     }
