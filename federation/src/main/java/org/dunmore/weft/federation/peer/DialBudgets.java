@@ -12,6 +12,10 @@ final class DialBudgets {
     private static final long METERED_SLOW_RETRY_MILLIS = 30_000;
     /** After a success over a long round trip, the other probes pause for this long. */
     private static final long DISTANT_SUCCESS_PAUSE_SECONDS = 10;
+    /** After one over a short round trip, the trees join up by themselves before the demands for probes lapse. */
+    private static final long LOCAL_SUCCESS_PAUSE_SECONDS = 3;
+    /** A peer that fails and returns on purpose must not stop the probes of others. */
+    private static final double LOCAL_PAUSES_PER_SECOND = 1 / 30.0;
     /** Optional dials over a long round trip wait while {@link PeerManager#getCongestionMillis} exceeds this. */
     private static final long MAX_OPTIONAL_CONGESTION_MILLIS = 1000;
 
@@ -38,6 +42,7 @@ final class DialBudgets {
     private final TokenBucket fastProbes = new TokenBucket(FAST_PROBE_RATE, 2);
     private final TokenBucket parentProbes = new TokenBucket(PARENT_PROBE_RATE, 2);
     private final TokenBucket localProbes = new TokenBucket(LOCAL_PROBE_RATE, 1);
+    private final TokenBucket localPauses = new TokenBucket(LOCAL_PAUSES_PER_SECOND, 1);
     private final TokenBucket localRechecks = new TokenBucket(LOCAL_RECHECK_RATE, 1);
     private final TokenBucket distantProbes = new TokenBucket(DISTANT_PROBE_RATE, 1);
     private final TokenBucket distantRechecks = new TokenBucket(DISTANT_RECHECK_RATE, 1);
@@ -81,6 +86,9 @@ final class DialBudgets {
                 && peer.hasLongRoundTrip()
                 && distantProbes.getAvailableMillis(now) <= now + SLOW_RETRY_MILLIS) {
             distantProbes.spendTokens(now, DISTANT_SUCCESS_PAUSE_SECONDS * DISTANT_PROBE_RATE);
+        }
+        if (peer.failureCount > 0 && peer.hasShortRoundTrip() && localPauses.tryAcquire(now)) {
+            localProbes.spendTokens(now, LOCAL_SUCCESS_PAUSE_SECONDS * LOCAL_PROBE_RATE);
         }
     }
 

@@ -21,6 +21,25 @@ class UpkeepTest {
     }
 
     @Test
+    void probesOfAbsentMembersPauseAfterAHeal() {
+        int sideSize = 20;
+        Fixture fixture = Fixture.createFixture(2 * sideSize);
+        Simulation simulation = fixture.simulation();
+        List<SimulatedServer> west = simulation.getServers().subList(0, sideSize);
+        List<SimulatedServer> east = simulation.getServers().subList(sideSize, 2 * sideSize);
+        fixture.getNetwork().cutGroups(west, east);
+        fixture.sendMessage(0);
+        fixture.sendMessage(sideSize);
+        simulation.runFor(60_000);
+        long formerCount = fixture.getNetwork().countDials(west, east);
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(3000);
+
+        assertThat(fixture.getNetwork().countDials(west, east) - formerCount).isLessThan(6L * sideSize);
+    }
+
+    @Test
     void idleAuditsSpreadOverTheMembers() {
         Fixture fixture = Fixture.createFixture(40);
         Simulation simulation = fixture.simulation();
