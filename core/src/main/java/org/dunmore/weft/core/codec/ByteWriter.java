@@ -81,22 +81,6 @@ public final class ByteWriter {
         return this;
     }
 
-    /** Writes {@code base - value} for each of {@code values} as a varint. No value may exceed {@code base}. */
-    public ByteWriter writeDistances(int base, int[] values) {
-        ensureCapacity(5 * values.length);
-        byte[] bytes = buffer;
-        int offset = size;
-        for (int value : values) {
-            int remainder = base - value;
-            for (; remainder >= 0x80; remainder >>>= 7) {
-                bytes[offset++] = (byte) (remainder | 0x80);
-            }
-            bytes[offset++] = (byte) remainder;
-        }
-        size = offset;
-        return this;
-    }
-
     /** Writes {@code value} as a zigzag-encoded varint. */
     public ByteWriter writeSignedVarint(long value) {
         return writeVarint((value << 1) ^ (value >> 63));

@@ -7,6 +7,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 
@@ -19,7 +20,7 @@ import org.dunmore.weft.core.store.Table;
 final class EventLog {
     private static final Compression COMPRESSION = new Compression(1, 4096);
 
-    /** Compressing rows whose texts are in a block would cost more than writing the 45 bytes of each that it saves. */
+    /** Compressing rows whose texts are in a block would cost more than writing the bytes that it saves. */
     private static final Compression NO_COMPRESSION = new Compression(1, Integer.MAX_VALUE);
 
     /** A room that grows slowly starts each segment this small, because a server has hundreds of such rooms. */
@@ -30,12 +31,14 @@ final class EventLog {
     private final KeyValueStore store;
     private final int roomNumber;
     private final RoomCaches caches;
+    private final StateGraph stateGraph;
     private Segment tail = new Segment(INITIAL_TAIL_BYTES);
     private int length;
     private int flushedLength;
     private int flushedTailBytes;
 
-    EventLog(KeyValueStore store, int roomNumber, RoomCaches caches) {
+    EventLog(KeyValueStore store, int roomNumber, RoomCaches caches, StateGraph stateGraph) {
+        this.stateGraph = stateGraph;
         this.store = store;
         this.roomNumber = roomNumber;
         this.caches = caches;
@@ -76,6 +79,10 @@ final class EventLog {
             segment = loadSegment(position - rowIndex);
         }
         return new StoredEvent(this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], position);
+    }
+
+    String getUserId(int keyIndex) {
+        return stateGraph.getKey(keyIndex).stateKey();
     }
 
     /** Keeps a row that later events are likely to cite, so that reading it then does not load its whole segment. */

@@ -1,12 +1,15 @@
 package org.dunmore.weft.core.graph;
 
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A verified event and what this server derived for it, ready for the log.
  *
  * @param positions the position of each event that {@code entry} cites, by its reference
+ * @param senderKey the key of the sender's membership, if the room has one, which the row holds in place of the user ID
  * @param blockPosition the position of the {@link TextStore} block that holds the text too, or {@link #NO_BLOCK}
  */
 record NewRow(
@@ -14,6 +17,7 @@ record NewRow(
         Pack.Entry entry,
         int[] positions,
         ServerCertificate certificate,
+        @Nullable StateKey senderKey,
         boolean accepted,
         int frontierBefore,
         int frontierAfter,

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -73,6 +74,9 @@ final class PackEvents {
     static final class Author {
         final PackOrigin origin;
         boolean senderChecked;
+
+        @Nullable
+        StateKey senderKey;
 
         /** The last frontier in whose state the sender was found to be permitted a plain message, or -1. */
         int permittingFrontier = -1;

@@ -191,6 +191,9 @@ public final class PackImport {
         int position = room.getLength() + rows.size();
         int frontierBefore = mergeParentFrontiers(entry.references());
         int frontierAfter = frontierBefore;
+        if (author.senderKey == null) {
+            author.senderKey = room.getStateGraph().findUser(body.sender().userId());
+        }
         boolean accepted;
         if (body.isState()) {
             EventId[] cited = new EventId[entry.references().length];
@@ -218,6 +221,7 @@ public final class PackImport {
                 entry,
                 events.positions,
                 certificate,
+                author.senderKey,
                 accepted,
                 frontierBefore,
                 frontierAfter,
@@ -248,9 +252,7 @@ public final class PackImport {
         if (author.permittingFrontier == frontier && body.hasDefaultType()) {
             return true;
         }
-        boolean permitted = room.getStateGraph()
-                        .findMessageViolation(frontier, body.sender().userId(), body.type())
-                == null;
+        boolean permitted = room.getStateGraph().findMessageViolation(frontier, author.senderKey, body.type()) == null;
         if (permitted && body.hasDefaultType()) {
             author.permittingFrontier = frontier;
         }

@@ -38,9 +38,9 @@ public final class Room {
         this.store = store;
         this.id = id;
         this.number = number;
-        log = new EventLog(store, number, registry.caches);
-        chains = new Chains(store, number);
         stateGraph = new StateGraph(store, number);
+        log = new EventLog(store, number, registry.caches, stateGraph);
+        chains = new Chains(store, number);
         int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
         idIndex = new IdIndex(store, number, log, registry.caches.idTables(), checkpoint);
         for (int position = checkpoint; position < log.getLength(); position++) {

@@ -257,6 +257,7 @@ public final class RoomRegistry {
                 entry,
                 parentPositions,
                 identity.certificate(),
+                room.getStateGraph().findUser(event.body().sender()),
                 true,
                 frontier,
                 frontierAfter,

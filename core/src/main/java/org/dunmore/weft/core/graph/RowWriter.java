@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.graph;
 
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.PackedBody;
@@ -9,6 +10,7 @@ import org.dunmore.weft.core.event.PackedBody;
 final class RowWriter {
     private final ByteWriter row = new ByteWriter(512);
     private final ByteWriter links = new ByteWriter();
+    private final ParentCodec parentCodec = new ParentCodec();
 
     /** One array of each length, because an array for each row would be a quarter of what an import allocates. */
     private final int[][] positionBuffers =
@@ -45,17 +47,24 @@ final class RowWriter {
                 | (textInBlock ? StoredEvent.TEXT_IN_BLOCK : 0));
         newRow.id().write(row);
         row.writeInt(branch.index).writeInt(entry.sequence());
-        row.writeInt(newRow.frontierAfter()).writeInt(newRow.frontierBefore()).writeLong(entry.timestamp());
+        row.writeInt(newRow.frontierAfter()).writeLong(entry.timestamp());
 
         links.clear();
-        links.writeVarint(branch.origin.index).writeVarint(parentPositions.length);
-        links.writeDistances(position, parentPositions);
+        if (body.isState()) {
+            links.writeVarint(newRow.frontierBefore());
+        }
+        parentCodec.writePositions(links.writeVarint(branch.origin.index), position, parentPositions);
         row.writeVarint(links.size()).writeBytes(links.getBuffer(), 0, links.size());
 
         if (signature != null) {
             row.writeBytes(signature);
         }
-        row.writeSizedBytes(body.sender().encoded());
+        StateKey senderKey = newRow.senderKey();
+        if (senderKey != null) {
+            row.writeVarint(senderKey.index() + 1);
+        } else {
+            row.writeVarint(0).writeSizedBytes(body.sender().encoded());
+        }
         if (!message) {
             row.writeString(body.type());
         }

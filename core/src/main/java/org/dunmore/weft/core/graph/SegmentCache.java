@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentCache {
     /** Holds the rows of one received pack. */
-    private static final int SEALED_BYTES = 768 << 10;
+    private static final int SEALED_BYTES = 512 << 10;
 
     private static final int LOADED_BYTES = 2 << 20;
 

@@ -1,7 +1,5 @@
 package org.dunmore.weft.core.graph;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.ContentForm;
@@ -28,8 +26,7 @@ public final class StoredEvent {
     static final int BRANCH_OFFSET = ID_OFFSET + EventId.BYTES;
     static final int SEQUENCE_OFFSET = BRANCH_OFFSET + 4;
     static final int FRONTIER_AFTER_OFFSET = SEQUENCE_OFFSET + 4;
-    static final int FRONTIER_BEFORE_OFFSET = FRONTIER_AFTER_OFFSET + 4;
-    static final int TIMESTAMP_OFFSET = FRONTIER_BEFORE_OFFSET + 4;
+    static final int TIMESTAMP_OFFSET = FRONTIER_AFTER_OFFSET + 4;
     static final int LINKS_OFFSET = TIMESTAMP_OFFSET + 8;
 
     private final EventLog log;
@@ -80,7 +77,7 @@ public final class StoredEvent {
     }
 
     public int getFrontierBefore() {
-        return ByteReader.getInt(data, offset + FRONTIER_BEFORE_OFFSET);
+        return isState() ? openLinks().readVarint() : getFrontierAfter();
     }
 
     public int getFrontierAfter() {
@@ -92,18 +89,14 @@ public final class StoredEvent {
     }
 
     int getOriginIndex() {
-        return createReader(LINKS_OFFSET).readSection().readVarint();
+        return skipToOrigin().readVarint();
     }
 
     /** Returns the positions of all cited events. If the sequence is above 1, the first is {@code previous}. */
     public int[] getParentPositions() {
-        ByteReader links = createReader(LINKS_OFFSET).readSection();
+        ByteReader links = skipToOrigin();
         links.readVarint();
-        int[] positions = new int[links.readVarint()];
-        for (int i = 0; i < positions.length; i++) {
-            positions[i] = position - links.readVarint();
-        }
-        return positions;
+        return ParentCodec.readPositions(links, position);
     }
 
     /** Returns the origin's signature on this event; null if only a later event of its chain carries one. */
@@ -113,7 +106,7 @@ public final class StoredEvent {
 
     /** Returns the sender of {@link #getBody} without decoding the rest. */
     public String getSender() {
-        return skipToBody().readTrustedString();
+        return readSender(skipToBody());
     }
 
     public EventBody getBody() {
@@ -122,7 +115,7 @@ public final class StoredEvent {
 
     PackedBody getPackedBody() {
         ByteReader reader = skipToBody();
-        byte[] sender = reader.readBytes(reader.readVarint());
+        Sender sender = new Sender(readSender(reader));
         String type = hasFlag(MESSAGE_TYPE) ? EventTypes.MESSAGE : reader.readTrustedString();
         String stateKey = isState() ? reader.readTrustedString() : null;
         ContentForm form = ContentForm.fromNumber(reader.readByte());
@@ -138,8 +131,26 @@ public final class StoredEvent {
             buffer = log.texts.getPage(blockPosition, blockOffset);
             textOffset = TextStore.getPageOffset(blockOffset);
         }
-        return new PackedBody(
-                new Sender(new String(sender, UTF_8), sender), type, stateKey, form, buffer, textOffset, textLength);
+        return new PackedBody(sender, type, stateKey, form, buffer, textOffset, textLength);
+    }
+
+    private String readSender(ByteReader reader) {
+        int keyNumber = reader.readVarint();
+        return keyNumber == 0 ? reader.readTrustedString() : log.getUserId(keyNumber - 1);
+    }
+
+    private ByteReader openLinks() {
+        ByteReader reader = createReader(LINKS_OFFSET);
+        reader.readVarint();
+        return reader;
+    }
+
+    private ByteReader skipToOrigin() {
+        ByteReader reader = openLinks();
+        if (isState()) {
+            reader.readVarint();
+        }
+        return reader;
     }
 
     private ByteReader skipToBody() {

@@ -88,7 +88,9 @@ public final class StateGraph {
     public @Nullable String findViolation(int frontierBefore, Event event) {
         if (!event.body().isState()) {
             return findMessageViolation(
-                    frontierBefore, event.body().sender(), event.body().type());
+                    frontierBefore,
+                    findUser(event.body().sender()),
+                    event.body().type());
         }
         if (frontierBefore == EMPTY_FRONTIER && !event.isRoot()) {
             return NO_CREATE_EVENT;
@@ -138,6 +140,15 @@ public final class StateGraph {
      */
     public boolean isUnconflicted(int frontier, StateEvent event) {
         return states.isUnconflicted(frontier, event);
+    }
+
+    /** Returns the key of a user whom {@link #namesUser} knows, or null. Its index is permanent as frontier IDs are. */
+    public @Nullable StateKey findUser(String userId) {
+        return keys.findUser(userId);
+    }
+
+    public StateKey getKey(int index) {
+        return keys.getKey(index);
     }
 
     /** Returns whether any state event that was ever authorized in the room refers to {@code userId}. */
@@ -213,12 +224,12 @@ public final class StateGraph {
                 graph.getPowerLevels(graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE)));
     }
 
-    /** Like {@link #findViolation}, for an event without a state key. */
-    public @Nullable String findMessageViolation(int frontier, String senderId, String type) {
+    /** Like {@link #findViolation}, for an event without a state key. {@code sender} is from {@link #findUser}. */
+    public @Nullable String findMessageViolation(int frontier, @Nullable StateKey sender, String type) {
         if (frontier == EMPTY_FRONTIER) {
             return NO_CREATE_EVENT;
         }
-        StateKey sender = keys.findUser(senderId);
+
         StateEvent memberEvent = sender == null ? null : states.getEvent(frontier, sender.index());
         String violation = AuthRules.findMessageViolation(type, StateEvent.getMembershipOrNone(memberEvent));
         if (violation != null) {
