@@ -3,17 +3,20 @@ package org.dunmore.weft.core.graph;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The full segments of all rooms that are in the heap. Those that were just written have a small cache of their own: in a
- * catch-up they then become garbage before the collector promotes them, and they evict none that readers have loaded.
+ * The full segments of all rooms that are in the heap. Those that were just written, or loaded once, have a small cache of their
+ * own: in a catch-up or a scan they then become garbage before the collector promotes them, and they evict none that
+ * readers have loaded repeatedly.
  */
 final class SegmentCache {
     /** Holds the rows of one received pack. */
-    private static final int SEALED_BYTES = 512 << 10;
+    private static final int RECENT_BYTES = 512 << 10;
 
-    private static final int LOADED_BYTES = 2 << 20;
+    private static final int RELOADED_BYTES = 2 << 20;
+    private static final int MAX_REMEMBERED_LOADS = 128;
 
-    private final SizedCache<Segment> sealed = new SizedCache<>(SEALED_BYTES, Segment::getRetainedBytes);
-    private final SizedCache<Segment> loaded = new SizedCache<>(LOADED_BYTES, Segment::getRetainedBytes);
+    private final SizedCache<Segment> recent = new SizedCache<>(RECENT_BYTES, Segment::getRetainedBytes);
+    private final SizedCache<Segment> reloaded = new SizedCache<>(RELOADED_BYTES, Segment::getRetainedBytes);
+    private final SizedCache<Boolean> lastLoads = new SizedCache<>(MAX_REMEMBERED_LOADS, _ -> 1);
 
     // Consecutive reads mostly hit one segment.
     private @Nullable Segment lastFound;
@@ -23,8 +26,8 @@ final class SegmentCache {
     @Nullable
     Segment findSegment(int roomNumber, int startPosition) {
         if (lastFound == null || lastStartPosition != startPosition || lastRoomNumber != roomNumber) {
-            Segment segment = loaded.get(roomNumber, startPosition);
-            lastFound = segment != null ? segment : sealed.get(roomNumber, startPosition);
+            Segment segment = reloaded.get(roomNumber, startPosition);
+            lastFound = segment != null ? segment : recent.get(roomNumber, startPosition);
             lastRoomNumber = roomNumber;
             lastStartPosition = startPosition;
         }
@@ -32,10 +35,11 @@ final class SegmentCache {
     }
 
     void addSealed(int roomNumber, int startPosition, Segment segment) {
-        sealed.put(roomNumber, startPosition, segment);
+        recent.put(roomNumber, startPosition, segment);
     }
 
     void addLoaded(int roomNumber, int startPosition, Segment segment) {
-        loaded.put(roomNumber, startPosition, segment);
+        (lastLoads.get(roomNumber, startPosition) == null ? recent : reloaded).put(roomNumber, startPosition, segment);
+        lastLoads.put(roomNumber, startPosition, true);
     }
 }
