@@ -23,8 +23,13 @@ final class ChunkCache {
     /** Bounds the time of one chunk. Larger ones are sent event by event. */
     private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-    private final SizedCache<WholeChunk> chunks = new SizedCache<>(CACHE_BYTES, WholeChunk::estimateRetainedBytes);
+    private final SizedCache<Entry> entries =
+            new SizedCache<>(CACHE_BYTES, entry -> entry.length + entry.chunk.estimateRetainedBytes());
+    private final ByteRing ring = new ByteRing(CACHE_BYTES);
     private final JsonOutput output = new JsonOutput(0);
+
+    /** A chunk without its bytes, and where the ring has them. */
+    private record Entry(WholeChunk chunk, long offset, int length) {}
 
     /** Returns the chunk at {@code startPosition}, or null if the log ends in it or it is too large. */
     @Nullable
@@ -33,13 +38,20 @@ final class ChunkCache {
         if (startPosition + RenderCache.CHUNK_LENGTH > room.getLength()) {
             return null;
         }
-        WholeChunk chunk = chunks.get(room.getNumber(), createKey(startPosition, coding));
-        if (chunk != null && view.isUnchanged(chunk.dependencies())) {
-            return chunk;
+        Entry entry = entries.get(room.getNumber(), createKey(startPosition, coding));
+        if (entry != null && view.isUnchanged(entry.chunk.dependencies())) {
+            byte[] bytes = ring.findBytes(entry.offset, entry.length);
+            if (bytes != null) {
+                return entry.chunk.withBytes(bytes);
+            }
         }
-        chunk = renderChunk(view, coding, startPosition);
+        WholeChunk chunk = renderChunk(view, coding, startPosition);
         if (chunk != null) {
-            chunks.put(room.getNumber(), createKey(startPosition, coding), chunk);
+            byte[] bytes = chunk.json().bytes();
+            entries.put(
+                    room.getNumber(),
+                    createKey(startPosition, coding),
+                    new Entry(chunk.withBytes(new byte[0]), ring.appendBytes(bytes), bytes.length));
         }
         return chunk;
     }
@@ -49,11 +61,11 @@ final class ChunkCache {
         List<StateRow> rows = new ArrayList<>();
         int length = RenderCache.CHUNK_LENGTH;
         for (int chunkStart = startPosition / length * length; chunkStart < endPosition; chunkStart += length) {
-            WholeChunk chunk = chunks.get(room.getNumber(), createKey(chunkStart, coding));
-            if (chunk == null) {
+            Entry entry = entries.get(room.getNumber(), createKey(chunkStart, coding));
+            if (entry == null) {
                 StateRow.collectRows(room, chunkStart, Math.min(chunkStart + length, endPosition), rows);
             } else {
-                rows.addAll(chunk.stateRows());
+                rows.addAll(entry.chunk.stateRows());
             }
         }
         rows.removeIf(row -> row.position() < startPosition || row.position() >= endPosition);

@@ -28,6 +28,16 @@ record WholeChunk(
         return dependencies.getSenders();
     }
 
+    WholeChunk withBytes(byte[] bytes) {
+        return new WholeChunk(
+                startPosition,
+                new BodyPart(bytes, json.inputLength(), json.checksum()),
+                messageCount,
+                stateRows,
+                shownStatePositions,
+                dependencies);
+    }
+
     int estimateRetainedBytes() {
         return OVERHEAD_BYTES
                 + json.bytes().length
