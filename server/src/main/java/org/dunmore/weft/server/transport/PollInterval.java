@@ -13,8 +13,8 @@ public final class PollInterval {
     /** Below this utilization, an interval short enough for that limit would seldom join two inputs. */
     private static final double MIN_UTILIZATION = 0.6;
 
-    /** The same while a large gap arrives. A message may then take 2 s, and its confirmation 100 ms. */
-    private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    /** The interval of a saturated loop while a gap arrives. A confirmation, which also waits for slices, has 100 ms. */
+    private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** What is added for a loop that only waits for a core. Other processes then delay messages in any case. */
     private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(60);

@@ -20,8 +20,8 @@ class PollIntervalTest implements IoHandlerContext {
         assertThat(sampleMillis(0.6, 0, false)).isZero();
         assertThat(sampleMillis(0.7, 0.1, false)).isEqualTo(2);
         assertThat(sampleMillis(0.8, 0.2, false)).isEqualTo(4);
-        assertThat(sampleMillis(0.5, 0, true)).isEqualTo(15);
-        assertThat(sampleMillis(1, 0, true)).isEqualTo(30);
+        assertThat(sampleMillis(0.5, 0, true)).isEqualTo(10);
+        assertThat(sampleMillis(1, 0, true)).isEqualTo(20);
         assertThat(sampleMillis(0, 0, true)).isZero();
     }
 
@@ -51,7 +51,7 @@ class PollIntervalTest implements IoHandlerContext {
                         .syncUninterruptibly()
                         .getNow();
             }
-            assertThat(nanos).isBetween(1L, TimeUnit.MILLISECONDS.toNanos(90));
+            assertThat(nanos).isBetween(1L, TimeUnit.MILLISECONDS.toNanos(80));
         } finally {
             Sockets.stopEventLoop(eventLoop);
         }
