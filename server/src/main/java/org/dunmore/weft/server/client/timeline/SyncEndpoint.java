@@ -62,6 +62,11 @@ final class SyncEndpoint {
         return poll.response;
     }
 
+    private long getResponseIntervalMillis() {
+        return MIN_RESPONSE_INTERVAL_MILLIS
+                + TimeUnit.NANOSECONDS.toMillis(ADDED_POLL_INTERVALS * pollInterval.getNanos());
+    }
+
     private @Nullable SyncToken findToken(Request request, Viewer viewer, SyncUser user) {
         String since = request.findQueryParameter("since");
         if (since == null || since.isEmpty()) {
@@ -80,6 +85,9 @@ final class SyncEndpoint {
         private final long deadlineMillis;
         private final boolean isLongPoll;
 
+        /** A long poll gets new events no earlier than this. */
+        private final long earliestMillis;
+
         /** Advances past events that the client is not shown. */
         private @Nullable SyncToken token;
 
@@ -93,6 +101,7 @@ final class SyncEndpoint {
             this.user = user;
             this.options = options;
             this.token = token;
+            earliestMillis = user.lastResponseMillis + getResponseIntervalMillis();
             deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
             isLongPoll = timeoutMillis >= MIN_RESPONSE_INTERVAL_MILLIS;
         }
@@ -104,28 +113,22 @@ final class SyncEndpoint {
 
         @Override
         public void scheduleCheck() {
-            long backlog = countBacklog();
-            long earliestMillis = user.lastResponseMillis
-                    + MIN_RESPONSE_INTERVAL_MILLIS
-                    + TimeUnit.NANOSECONDS.toMillis(ADDED_POLL_INTERVALS * pollInterval.getNanos());
-            long now = time.getMonotonicMillis();
-            if (backlog > MAX_LIVE_BACKLOG) {
+            if (countBacklog() > MAX_LIVE_BACKLOG) {
                 queueBulkTask();
                 if (token == null || options.fullState() || !isLongPoll) {
                     return;
                 }
             }
-            if (backlog > 0 && isLongPoll && now < earliestMillis) {
-                var _ = eventLoop.schedule(
-                        () -> services.workQueue().addLiveTask(this), earliestMillis - now, TimeUnit.MILLISECONDS);
-            } else {
-                services.workQueue().addLiveTask(this);
-            }
+            services.workQueue().addLiveTask(this);
         }
 
         @Override
         public void run() {
-            if (bulkTask == null || services.workQueue().isBulkDelayed()) {
+            long delayMillis = earliestMillis - time.getMonotonicMillis();
+            if (isLongPoll && delayMillis > 0 && countBacklog() > 0) {
+                var _ = eventLoop.schedule(
+                        () -> services.workQueue().addLiveTask(this), delayMillis, TimeUnit.MILLISECONDS);
+            } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
                 tryResponding();
             }
         }

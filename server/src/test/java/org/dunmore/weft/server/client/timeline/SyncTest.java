@@ -120,6 +120,20 @@ class SyncTest extends TwoServerRoom {
     }
 
     @Test
+    void intervalAlsoHoldsEventsThatArriveWithTheRequest() {
+        CompletableFuture<TestUser.Reply> first = startLongPoll(new SyncClient(alice, room).token);
+        creator.sendText(room, "first");
+        west.runTasks();
+
+        west.beforeNextTasks = () -> creator.sendText(room, "second");
+        CompletableFuture<TestUser.Reply> second =
+                startLongPoll(first.join().body().get("next_batch").stringValue());
+        assertThat(second).isNotDone();
+        west.advanceSeconds(1);
+        assertThat(second).isDone();
+    }
+
+    @Test
     void longPollsOfOneUserKeepTheirOwnTimeoutsAndAllWake() {
         String token = new SyncClient(alice, room).token;
         List<CompletableFuture<TestUser.Reply>> longPolls = List.of(startLongPoll(token), startLongPoll(token));

@@ -44,6 +44,7 @@ final class TestServer implements TimeSource, CommitGate {
     long wallMillis = 1_800_000_000_000L;
     final List<CompletableFuture<Boolean>> offers = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
+    Runnable beforeNextTasks = () -> {};
     KeyValueStore store;
     RoomRegistry rooms;
     TimelineApi api;
@@ -155,6 +156,9 @@ final class TestServer implements TimeSource, CommitGate {
 
     /** Runs the event loop until it has no task that is due. */
     void runTasks() {
+        Runnable action = beforeNextTasks;
+        beforeNextTasks = () -> {};
+        action.run();
         long delayNanos;
         do {
             channel.advanceTimeBy(1, TimeUnit.MICROSECONDS);
