@@ -48,6 +48,7 @@ final class InboundStream implements Connection.StreamWorker {
     final int openedLength;
 
     private final RoomReplica replica;
+    private final RoomImporter importer;
     private final StreamTable table;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
     private byte @Nullable [] resumedPrefix;
@@ -71,6 +72,7 @@ final class InboundStream implements Connection.StreamWorker {
             byte @Nullable [] resumedPrefix) {
         this.id = id;
         this.replica = replica;
+        importer = replica.getImporter();
         this.link = link;
         this.connection = connection;
         this.table = table;
@@ -137,10 +139,10 @@ final class InboundStream implements Connection.StreamWorker {
         while (!items.isEmpty()) {
             removeItem();
         }
-        if (currentImport != null && equals(replica.getAuthorizingStream()) && !currentImport.isAborted()) {
+        if (currentImport != null && equals(importer.getAuthorizingStream()) && !currentImport.isAborted()) {
             currentImport.abortImport();
         }
-        replica.endAuthorization(this);
+        importer.endAuthorization(this);
         if (equals(table.hashingStream)) {
             table.hashingStream = null;
         }
@@ -205,7 +207,7 @@ final class InboundStream implements Connection.StreamWorker {
 
     @Override
     public long runSlice() {
-        InboundStream authorizing = replica.getAuthorizingStream();
+        InboundStream authorizing = importer.getAuthorizingStream();
         if (authorizing != null && !authorizing.equals(this)) {
             // The room takes one pack at a time.
             return runBorrowedSlice(authorizing);
@@ -223,26 +225,26 @@ final class InboundStream implements Connection.StreamWorker {
         long cost = 0;
         try {
             if (packImport == null || packImport.isAborted()) {
-                replica.endAuthorization(this);
+                importer.endAuthorization(this);
                 InboundStream hashing = table.hashingStream;
                 if (hashing != null && PackCodec.readEventCount(item.bytes) > HASHING_SLICE_EVENTS) {
                     return runBorrowedSlice(hashing);
                 }
                 cost += item.bytes.length / 100;
-                packImport = replica.startImport(item.bytes);
+                packImport = importer.startImport(item.bytes);
                 currentImport = packImport;
             }
             PackImport.Resolution resolution = packImport.resolveReferences();
             if (resolution == PackImport.Resolution.INCOMPLETE
                     || (resolution == PackImport.Resolution.COMPLETE
-                            && !(hashSlice(packImport) && replica.authorizeSlice(this, packImport)))) {
+                            && !(hashSlice(packImport) && importer.authorizeSlice(this, packImport)))) {
                 return cost + packImport.takeCost();
             }
             currentImport = null;
             removeItem();
             if (resolution == PackImport.Resolution.COMPLETE) {
                 returnCredit(item.bytes.length);
-                return cost + replica.finishImport(this, packImport, item.bytes);
+                return cost + importer.finishImport(this, packImport, item.bytes);
             }
             link.getSubscription().resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
@@ -260,7 +262,7 @@ final class InboundStream implements Connection.StreamWorker {
         return Math.min(borrowedCost, BORROWED_SLICE_COST);
     }
 
-    /** Returns whether the pack may go on to {@link RoomReplica#authorizeSlice}, which hashes any remainder. */
+    /** Returns whether the pack may go on to {@link RoomImporter#authorizeSlice}, which hashes any remainder. */
     private boolean hashSlice(PackImport packImport) {
         if (table.hashingStream != null && !equals(table.hashingStream)) {
             return true;
@@ -293,7 +295,7 @@ final class InboundStream implements Connection.StreamWorker {
             if (link.getBacklogCount() > 0
                     || (chunk.packLength() > PackChunk.MAX_BYTES
                             && !link.getPeer().hasShortRoundTrip())) {
-                replica.recordChunk(chunk);
+                replica.getProgress().getTransfer().recordChunk(chunk, lastChunkMillis);
                 table.getTransfer().recordChunk(chunk, lastChunkMillis);
             }
         }

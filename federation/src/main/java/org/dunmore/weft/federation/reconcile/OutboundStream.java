@@ -158,7 +158,7 @@ final class OutboundStream implements Connection.StreamWorker {
 
     private int getLimit() {
         return mayRead || (removalPast != null && cursor <= removalPositions[removalPositions.length - 1])
-                ? replica.getSendableLength()
+                ? replica.getSendLimit().getSendableLength()
                 : 0;
     }
 

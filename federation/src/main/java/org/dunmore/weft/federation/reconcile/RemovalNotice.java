@@ -54,7 +54,7 @@ final class RemovalNotice {
             position = -1;
             return;
         }
-        while (replica.getAuthorizingStream() == null
+        while (replica.getImporter().getAuthorizingStream() == null
                 && !connection.isThrottled()
                 && selectTips()
                 && checkedLength != room.getLength()) {

@@ -224,7 +224,7 @@ public final class Replicator {
         if (replica == null) {
             replica = addReplica(room, 0);
         }
-        replica.handleAppended();
+        replica.getSendLimit().handleAppended();
         appendedReplicas.add(replica);
         lastAppendMillis = context.scheduler().getNow();
     }

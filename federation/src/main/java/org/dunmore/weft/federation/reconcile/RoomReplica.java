@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.reconcile;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -10,20 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.Chains;
-import org.dunmore.weft.core.graph.LogRange;
-import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.dunmore.weft.federation.wire.Message.PackChunk;
-import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one room in step with the other servers that are in it. */
@@ -33,7 +24,6 @@ public final class RoomReplica {
 
     private static final long IDLE_INTERVAL_MILLIS = 30_000;
     private static final long ACTIVE_DISSEMINATION_INTERVAL_MILLIS = 2000;
-    private static final long AUTHORIZATION_SLICE_WORK = 20_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
 
@@ -48,6 +38,9 @@ public final class RoomReplica {
     private final Scheduler scheduler;
     private final Room room;
     private final ReadRights rights;
+    private final RoomImporter importer;
+    private final SendLimit sendLimit;
+    private final GapProgress progress;
     private final GapRepair repair;
     private final Dissemination dissemination;
     private final Alarm alarm;
@@ -59,26 +52,12 @@ public final class RoomReplica {
     private List<Peer> members = List.of();
 
     private @Nullable Connection lastDeliverer;
-    private boolean importing;
-
-    /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
-    private @Nullable InboundStream authorizingStream;
-
-    private int ownForkCount;
-    private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
 
     /** New events and announcements do not change the tree, so their updates leave it alone until then. */
     private long disseminationDueMillis;
 
-    private int observedLength;
-
     private long costSinceRefresh;
     private long lastRefreshCost;
-
-    /** The first own event that no sync has been requested for, or -1; then the first of each requested sync. */
-    private int unsyncedPosition = -1;
-
-    private final ArrayDeque<Integer> syncingPositions = new ArrayDeque<>();
 
     RoomReplica(Replicator replicator, NodeContext context, Room room, int durableLength) {
         this.replicator = replicator;
@@ -86,13 +65,15 @@ public final class RoomReplica {
         this.room = room;
         scheduler = context.scheduler();
         rights = new ReadRights(room);
-        repair = new GapRepair(this, scheduler, replicator.getStreams().getTransfer());
+        importer = new RoomImporter(this, context, room);
+        sendLimit = new SendLimit(room, scheduler, durableLength, this::handleSynced);
+        progress = new GapProgress(this, replicator.getStreams().getTransfer());
+        repair = new GapRepair(this, scheduler, progress);
         packs = new PackStore(
                 context,
                 room,
                 replicator.getPackCache(),
-                () -> replicator.getPeers().isStorageAvailable() ? getSendableLength() : 0);
-        observedLength = durableLength;
+                () -> replicator.getPeers().isStorageAvailable() ? sendLimit.getSendableLength() : 0);
         alarm = new Alarm(scheduler, this::updateLinks);
         dissemination = replicator.createDissemination(this);
         refreshRights();
@@ -140,7 +121,7 @@ public final class RoomReplica {
 
     /** Returns when part of a large gap last arrived. */
     public long getLastBulkMillis() {
-        return repair.getLastBulkMillis();
+        return progress.getTransfer().getLastHoldOffMillis();
     }
 
     public long getLastBulkMillisOfAnyRoom() {
@@ -164,11 +145,7 @@ public final class RoomReplica {
      * that is being authorized is stored.
      */
     public CompletableFuture<Void> prepareSend() {
-        if (authorizingStream == null) {
-            return recovery.copy();
-        }
-        waitingSends.add(new CompletableFuture<>());
-        return waitingSends.getLast().thenCompose(_ -> recovery);
+        return importer.awaitAuthorization().thenCompose(_ -> recovery);
     }
 
     /** Returns how many events of a large gap are on their way, other than through {@code excludedLink}. */
@@ -206,10 +183,20 @@ public final class RoomReplica {
         return rights;
     }
 
-    /** Returns how much of the log may leave this server: an origin sends an event only when it is durable. */
-    int getSendableLength() {
-        int length = syncingPositions.isEmpty() ? room.getLength() : syncingPositions.element();
-        return unsyncedPosition < 0 ? length : Math.min(length, unsyncedPosition);
+    RoomImporter getImporter() {
+        return importer;
+    }
+
+    SendLimit getSendLimit() {
+        return sendLimit;
+    }
+
+    GapProgress getProgress() {
+        return progress;
+    }
+
+    boolean isRecovered() {
+        return recovery.isDone();
     }
 
     void finishRecovery() {
@@ -227,24 +214,9 @@ public final class RoomReplica {
         }
     }
 
-    void handleAppended() {
-        if (!importing && unsyncedPosition < 0) {
-            unsyncedPosition = observedLength;
-        }
-        observedLength = room.getLength();
-    }
-
     /** Passes on what was appended since the last call. Returns false if the rights await a refresh by a later call. */
     boolean publishAppended() {
-        if (unsyncedPosition >= 0) {
-            syncingPositions.add(unsyncedPosition);
-            unsyncedPosition = -1;
-            scheduler.runAfterSync(() -> {
-                syncingPositions.remove();
-                packs.scheduleBuild();
-                sendingLinks.forEach(RoomLink::wakeOutbound);
-            });
-        }
+        sendLimit.requestSync();
         // In a catch-up, resolving the current state may take at most a fifth of the time.
         boolean refreshDue = costSinceRefresh >= 4 * lastRefreshCost
                 || !hasQueuedPacks()
@@ -258,73 +230,10 @@ public final class RoomReplica {
         return refreshDue;
     }
 
-    PackImport startImport(byte[] bytes) {
-        return new PackImport(context.rooms(), room, PackCodec.decode(bytes), context.trustRoot());
-    }
-
-    /**
-     * Verifies a pack whose references are resolved, and authorizes it for one slice. Returns whether it is ready for
-     * {@link #finishImport}. Until then the room takes no other events, but the rest of the server runs.
-     */
-    boolean authorizeSlice(InboundStream stream, PackImport packImport) {
-        if (authorizingStream == null) {
-            packImport.verifyEvents();
-            ownForkCount = packImport.countForks(stream.link.getPeer().getName());
-            if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
-                throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
-            }
-            authorizingStream = stream;
-        }
-        return packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK);
-    }
-
-    @Nullable
-    InboundStream getAuthorizingStream() {
-        return authorizingStream;
-    }
-
-    void endAuthorization(InboundStream stream) {
-        if (stream.equals(authorizingStream)) {
-            authorizingStream = null;
-            while (!waitingSends.isEmpty()) {
-                CompletableFuture<Void> send = waitingSends.remove();
-                scheduler.scheduleAction(0, () -> send.complete(null));
-            }
-        }
-    }
-
-    /** Stores an authorized pack, and returns the cost. */
-    long finishImport(InboundStream stream, PackImport packImport, byte[] bytes) {
-        RoomLink link = stream.link;
-        Connection connection = stream.connection;
-        endAuthorization(stream);
-        int startPosition = room.getLength();
-        importing = true;
-        LogRange range;
-        try {
-            range = packImport.commitEvents();
-        } finally {
-            importing = false;
-        }
-        int eventCount = PackCodec.readEventCount(bytes);
-        link.recordImport(range, eventCount, packImport);
-        repair.recordImport(bytes.length, eventCount, packImport.getNewCount());
-
-        if (needsMerge(packImport)) {
-            context.rooms().mergeTips(room);
-            // The pack waits for the merge event, so that no other server receives the fork tips uncited.
-            unsyncedPosition = unsyncedPosition < 0 ? -1 : Math.min(unsyncedPosition, startPosition);
-        } else if (packImport.getNewCount() == eventCount && bytes.length <= packImport.getWeight()) {
-            packs.addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
-        }
-        chargeForks(link, ownForkCount, packImport.getForkTipCount());
-        long cost = packImport.takeCost();
+    /** Records the cost of a pack. The next refresh of the rights is charged to its {@code deliverer}. */
+    void recordImportCost(Connection deliverer, long cost) {
         costSinceRefresh += cost;
-        lastDeliverer = connection;
-        if (packImport.getNewCount() < eventCount) {
-            connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
-        }
-        return cost;
+        lastDeliverer = deliverer;
     }
 
     PackStore getPacks() {
@@ -348,10 +257,6 @@ public final class RoomReplica {
 
     byte @Nullable [] takePartialPack() {
         return replicator.getPartialPacks().remove(room.getNumber(), 0);
-    }
-
-    void recordChunk(PackChunk chunk) {
-        repair.recordChunk(chunk, getNow());
     }
 
     /** Returns whether a stream has not yet caught up. */
@@ -380,29 +285,9 @@ public final class RoomReplica {
         sendingLinks.remove(link);
     }
 
-    private boolean needsMerge(PackImport packImport) {
-        Chains chains = room.getChains();
-        if (packImport.getNewCount() == 0
-                || chains.getBranchCount() == chains.getOrigins().size()
-                || !recovery.isDone()
-                || !isJoined()) {
-            return false;
-        }
-        return packImport.getForkTipCount() > 0
-                || chains.getTips().stream().map(Branch::getOrigin).distinct().count()
-                        < chains.getTips().size();
-    }
-
-    private void chargeForks(RoomLink link, int ownForkCount, int forkTipCount) {
-        if (ownForkCount > 0) {
-            link.getBudget().recordOwnForks(getNow(), ownForkCount);
-        }
-        if (forkTipCount > 0) {
-            link.getBudget().recordForkTips(getNow(), forkTipCount);
-        }
-        if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
-            link.getSubscription().suspendPeer();
-        }
+    private void handleSynced() {
+        packs.scheduleBuild();
+        sendingLinks.forEach(RoomLink::wakeOutbound);
     }
 
     private void refreshRights() {

@@ -1,0 +1,132 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Chains;
+import org.dunmore.weft.core.graph.LogRange;
+import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the packs of one room's streams into its log, one pack at a time. */
+final class RoomImporter {
+    private static final long AUTHORIZATION_SLICE_WORK = 20_000;
+
+    private final RoomReplica replica;
+    private final NodeContext context;
+    private final Room room;
+
+    /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
+    private @Nullable InboundStream authorizingStream;
+
+    private int ownForkCount;
+    private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
+
+    RoomImporter(RoomReplica replica, NodeContext context, Room room) {
+        this.replica = replica;
+        this.context = context;
+        this.room = room;
+    }
+
+    /** Completes when the pack that is being authorized, if any, is stored or dropped. */
+    CompletableFuture<Void> awaitAuthorization() {
+        if (authorizingStream == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        waitingSends.add(new CompletableFuture<>());
+        return waitingSends.getLast();
+    }
+
+    PackImport startImport(byte[] bytes) {
+        return new PackImport(context.rooms(), room, PackCodec.decode(bytes), context.trustRoot());
+    }
+
+    /**
+     * Verifies a pack whose references are resolved, and authorizes it for one slice. Returns whether it is ready for
+     * {@link #finishImport}. Until then the room takes no other events, but the rest of the server runs.
+     */
+    boolean authorizeSlice(InboundStream stream, PackImport packImport) {
+        if (authorizingStream == null) {
+            packImport.verifyEvents();
+            ownForkCount = packImport.countForks(stream.link.getPeer().getName());
+            if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
+                throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
+            }
+            authorizingStream = stream;
+        }
+        return packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK);
+    }
+
+    @Nullable
+    InboundStream getAuthorizingStream() {
+        return authorizingStream;
+    }
+
+    void endAuthorization(InboundStream stream) {
+        if (stream.equals(authorizingStream)) {
+            authorizingStream = null;
+            while (!waitingSends.isEmpty()) {
+                CompletableFuture<Void> send = waitingSends.remove();
+                context.scheduler().scheduleAction(0, () -> send.complete(null));
+            }
+        }
+    }
+
+    /** Stores an authorized pack, and returns the cost. */
+    long finishImport(InboundStream stream, PackImport packImport, byte[] bytes) {
+        RoomLink link = stream.link;
+        Connection connection = stream.connection;
+        endAuthorization(stream);
+        int startPosition = room.getLength();
+        LogRange range = replica.getSendLimit().commitImport(packImport);
+        int eventCount = PackCodec.readEventCount(bytes);
+        link.recordImport(range, eventCount, packImport);
+        replica.getProgress().recordImport(bytes.length, eventCount, packImport.getNewCount());
+
+        if (needsMerge(packImport)) {
+            context.rooms().mergeTips(room);
+            // The pack waits for the merge event, so that no other server receives the fork tips uncited.
+            replica.getSendLimit().extendUnsyncedRange(startPosition);
+        } else if (packImport.getNewCount() == eventCount && bytes.length <= packImport.getWeight()) {
+            replica.getPacks().addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
+        }
+        chargeForks(link, ownForkCount, packImport.getForkTipCount());
+        long cost = packImport.takeCost();
+        replica.recordImportCost(connection, cost);
+        if (packImport.getNewCount() < eventCount) {
+            connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
+        }
+        return cost;
+    }
+
+    private boolean needsMerge(PackImport packImport) {
+        Chains chains = room.getChains();
+        if (packImport.getNewCount() == 0
+                || chains.getBranchCount() == chains.getOrigins().size()
+                || !replica.isRecovered()
+                || !replica.isJoined()) {
+            return false;
+        }
+        return packImport.getForkTipCount() > 0
+                || chains.getTips().stream().map(Branch::getOrigin).distinct().count()
+                        < chains.getTips().size();
+    }
+
+    private void chargeForks(RoomLink link, int ownForkCount, int forkTipCount) {
+        if (ownForkCount > 0) {
+            link.getBudget().recordOwnForks(replica.getNow(), ownForkCount);
+        }
+        if (forkTipCount > 0) {
+            link.getBudget().recordForkTips(replica.getNow(), forkTipCount);
+        }
+        if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
+            link.getSubscription().suspendPeer();
+        }
+    }
+}
