@@ -21,8 +21,10 @@ class WithheldLeaveTest {
         leaving.setBehindNat(true);
         leaving.setMetered(true);
         leaving.setSeeds(simulation.selectServers(1));
-        simulation.getNetwork().cutGroups(List.of(leaving), simulation.selectServers(0, 2));
         leaving.start();
+        // Lets the sweep after the start finish, which would otherwise reach the members after the heal.
+        simulation.runFor(20_000);
+        simulation.getNetwork().cutGroups(List.of(leaving), simulation.selectServers(0, 2));
         fixture.startAttacks();
         simulation.runFor(10_000);
         EventId leave = simulation.awaitResult(simulation.getUser(LEAVING_INDEX).leaveRoom(fixture.roomId));

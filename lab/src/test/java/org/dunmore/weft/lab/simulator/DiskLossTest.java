@@ -133,6 +133,24 @@ class DiskLossTest {
         fixture.awaitConvergence(0, 1);
     }
 
+    /** The old disk holds another room, and no server that it dials knows the lost one. */
+    @Test
+    void oldDiskBehindNatRecoversALaterRoomFromAMeteredMember() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getServer(0).setMetered(true);
+        simulation.getServer(1).setBehindNat(true);
+        simulation.getServer(1).setSeeds(simulation.selectServers(2));
+        simulation.startServers();
+        simulation.createRoom(simulation.selectServers(2, 1));
+        simulation.runFor(5000);
+        SimulatedServer.Snapshot snapshot = simulation.getServer(1).takeSnapshot();
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+
+        fixture.awaitConvergence(0, 1);
+    }
+
     /** Rows 15 and 17: events of a replaced key stay valid, for their own server on an empty disk too. */
     @Test
     void emptyDiskWithNewKeyRecoversEventsOfOldKey() {
