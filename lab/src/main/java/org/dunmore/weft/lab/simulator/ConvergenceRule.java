@@ -67,10 +67,19 @@ final class ConvergenceRule {
     private boolean canConnect(SimulatedServer server, SimulatedServer member) {
         return simulation.getNetwork().canDial(server, member)
                 && simulation.getServers().stream()
-                        .anyMatch(other -> !other.equals(server)
-                                && simulation.getNetwork().canDial(server, other)
-                                && (knowsAddress(server, other)
-                                        || server.getSeeds().contains(other)));
+                        .anyMatch(other -> !other.equals(server) && canAskForAddresses(server, other));
+    }
+
+    /** Directory records flow both ways, so a connection that {@code other} opened counts too. */
+    private boolean canAskForAddresses(SimulatedServer server, SimulatedServer other) {
+        return (simulation.getNetwork().canDial(server, other)
+                        && (knowsAddress(server, other) || server.getSeeds().contains(other)))
+                || (simulation.getNetwork().canDial(other, server) && other.isHonest() && isConnected(server, other));
+    }
+
+    private static boolean isConnected(SimulatedServer server, SimulatedServer other) {
+        return server.getNode().getPeerStatuses().stream()
+                .anyMatch(peer -> peer.name().equals(other.getName()) && peer.connected());
     }
 
     private static boolean knowsAddress(SimulatedServer server, SimulatedServer other) {

@@ -9,15 +9,30 @@ import org.junit.jupiter.api.Test;
 
 class MeteredMemberTest {
     private static final int METERED_INDEX = 4;
+    private static final List<AttackFixture.Attacker> ATTACKERS = IntStream.of(1, 2, 3)
+            .mapToObj(index -> new AttackFixture.Attacker(index, Behavior.WITHHOLD))
+            .toList();
+
+    /** The only honest member is far away, so it never becomes a neighbor and only the audit reaches it. */
+    @Test
+    void auditFindsAnHonestMemberThatIsNoNeighbor() {
+        AttackFixture fixture = new AttackFixture(1, 5, ATTACKERS, simulation -> {
+            simulation
+                    .getNetwork()
+                    .addLink(simulation.selectServers(0), simulation.selectServers(1, 2, 3, 4), 10_000_000, 600, 0);
+            simulation.getServer(METERED_INDEX).setMetered(true);
+            simulation.getServer(METERED_INDEX).setSeeds(simulation.selectServers(1));
+            simulation.getServer(0).setSeeds(simulation.selectServers(1));
+        });
+        fixture.startAttacks();
+        fixture.simulation.runFor(400_000);
+
+        awaitDelivery(fixture);
+    }
 
     @Test
     void deliversPastThreeWithholdingMembers() {
-        AttackFixture fixture = new AttackFixture(
-                1,
-                5,
-                IntStream.of(1, 2, 3)
-                        .mapToObj(index -> new AttackFixture.Attacker(index, Behavior.WITHHOLD))
-                        .toList());
+        AttackFixture fixture = new AttackFixture(1, 5, ATTACKERS);
         Simulation simulation = fixture.simulation;
         SimulatedServer metered = simulation.getServer(METERED_INDEX);
         fixture.startAttacks();
@@ -30,6 +45,12 @@ class MeteredMemberTest {
         metered.start();
         simulation.runFor(300_000);
         simulation.getNetwork().healNetwork();
+
+        awaitDelivery(fixture);
+    }
+
+    private static void awaitDelivery(AttackFixture fixture) {
+        Simulation simulation = fixture.simulation;
         EventId eventId =
                 simulation.awaitResult(simulation.getUser(METERED_INDEX).sendMessage(fixture.roomId));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,5 +154,42 @@ class ContactTest {
                 .isLessThan(3 * copyBytes / 2);
         assertThat(simulation.getNetwork().countBytes(east, west) - westwardBytes)
                 .isLessThan(3 * copyBytes / 2);
+    }
+
+    /** Server 0 stays down. That must not stop server 1 from retrying the members that failed a dial. */
+    @Test
+    void failedDialsAreRetriedWhileAnotherMemberIsAbsent() {
+        Fixture fixture = Fixture.createFixture(20);
+        fixture.getServer(0).kill();
+        // The other servers relay, so these stay present for each other.
+        List<SimulatedServer> cutServers = fixture.simulation().getServers().subList(2, 10);
+        fixture.getNetwork().cutGroups(fixture.simulation().selectServers(1), cutServers);
+        fixture.simulation().runFor(60_000);
+        for (SimulatedServer server : cutServers) {
+            fixture.getServer(1).getProcess().runTask(() -> {
+                var _ = fixture.getServer(1).getNode().sendQuery(server.getName(), new byte[0]);
+            });
+        }
+        fixture.simulation().runFor(60_000);
+        fixture.getNetwork().healNetwork();
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(fixture.getServer(1).getNode().getPeerStatuses())
+                .filteredOn(peer -> peer.unreachableSinceMillis() >= 0)
+                .extracting(PeerStatus::name)
+                .containsOnly(fixture.getServer(0).getName());
+    }
+
+    /** The simulator excuses a server that has no address to dial, so it would not notice a lost directory. */
+    @Test
+    void restartedServerDialsStoredAddressesWhileItsSeedIsDown() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getServer(1).setBehindNat(true);
+        simulation.getServer(1).setSeeds(simulation.selectServers(2));
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.getServer(2).kill();
+        fixture.restartServer(1, _ -> {});
+
+        fixture.awaitEvent(1, fixture.sendMessage(0));
     }
 }
