@@ -124,10 +124,10 @@ final class SyncEndpoint {
 
         @Override
         public void run() {
-            long delayMillis = earliestMillis - time.getMonotonicMillis();
-            if (isLongPoll && delayMillis > 0 && countBacklog() > 0) {
+            long now = time.getMonotonicMillis();
+            if (isLongPoll && now < earliestMillis && countBacklog() > 0) {
                 var _ = eventLoop.schedule(
-                        () -> services.workQueue().addLiveTask(this), delayMillis, TimeUnit.MILLISECONDS);
+                        () -> services.workQueue().addLiveTask(this), earliestMillis - now, TimeUnit.MILLISECONDS);
             } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
                 tryResponding();
             }

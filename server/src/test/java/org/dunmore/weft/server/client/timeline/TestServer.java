@@ -51,7 +51,10 @@ final class TestServer implements TimeSource, CommitGate {
     Router router;
 
     private EmbeddedChannel channel;
-    private long monotonicMillis;
+
+    /** Not 0, at which a difference from {@code Long.MIN_VALUE} does not overflow. */
+    private long monotonicMillis = 86_400_000;
+
     LongSupplier monotonicClock = () -> monotonicMillis;
 
     TestServer(String name) {
