@@ -28,7 +28,7 @@ public final class MemberAudit {
     private static final long METERED_ACTIVE_INTERVAL_MILLIS = 12_000;
     private static final long METERED_IDLE_INTERVAL_MILLIS = 900_000;
 
-    /** A server counts as active for this long after it stored an event. */
+    /** A server counts as active for this long after it started, stored an event or reached a peer that had failed. */
     private static final long ACTIVE_MILLIS = 60_000;
 
     private final NodeContext context;
@@ -36,6 +36,7 @@ public final class MemberAudit {
     private final Replicator replicator;
     private final Map<Peer, Long> auditedMillis = new HashMap<>();
 
+    private final long startMillis;
     private final TokenBucket idleAudits;
     private final TokenBucket activeAudits;
 
@@ -43,6 +44,7 @@ public final class MemberAudit {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
+        startMillis = context.scheduler().getNow();
         boolean metered = context.settings().metered();
         long idleMillis = context.settings().isBehindNat() ? MIN_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
         idleAudits = createBudget(metered ? METERED_IDLE_INTERVAL_MILLIS : idleMillis);
@@ -65,13 +67,19 @@ public final class MemberAudit {
         return budget;
     }
 
+    /** After a start or a split, events may be missing although none arrives. */
+    private boolean isActive(long now) {
+        return now - Math.max(startMillis, replicator.getLastAppendMillis()) < ACTIVE_MILLIS
+                || peers.getDirectory().getPeers().stream()
+                        .anyMatch(peer -> now - peer.getRecoveredMillis() < ACTIVE_MILLIS);
+    }
+
     private void auditNextPeer(long now) {
         if (now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
             return;
         }
         boolean idleAuditDue = idleAudits.tryAcquire(now);
-        if (!idleAuditDue
-                && (now - replicator.getLastAppendMillis() >= ACTIVE_MILLIS || !activeAudits.tryAcquire(now))) {
+        if (!idleAuditDue && (!isActive(now) || !activeAudits.tryAcquire(now))) {
             return;
         }
         boolean smallRoomsOnly = context.settings().metered() && !idleAuditDue;

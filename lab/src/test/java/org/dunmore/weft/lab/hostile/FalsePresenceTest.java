@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.hostile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
@@ -59,6 +60,30 @@ class FalsePresenceTest {
         simulation.getNetwork().healNetwork();
 
         simulation.awaitConvergence(fixture.roomId, fixture.getHonestServers());
+    }
+
+    /** The kicking server is down afterwards, and no event arrives that would start an audit. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void restartedServerLearnsOfItsKick(int index) {
+        AttackFixture fixture = createFixture();
+        Simulation simulation = fixture.simulation;
+        SimulatedServer kicked = simulation.getServer(index);
+        kicked.kill();
+        kicked.setSeeds(simulation.selectServers(1));
+        EventId kickId = simulation.awaitResult(
+                simulation.getUser(0).setMembership(fixture.roomId, simulation.getUser(index), "leave"));
+        simulation.runFor(10_000);
+        simulation.getServer(0).kill();
+        fixture.startAttacks();
+        simulation.runFor(10_000);
+
+        kicked.start();
+
+        simulation.runUntil(
+                () -> kicked.hasEvent(fixture.roomId, kickId),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> kicked + " lacks its kick");
     }
 
     private static AttackFixture createFixture() {
