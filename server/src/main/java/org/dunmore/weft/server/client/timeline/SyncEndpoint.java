@@ -86,7 +86,7 @@ final class SyncEndpoint {
         private final boolean isLongPoll;
 
         /** A long poll gets new events no earlier than this. */
-        private final long earliestMillis;
+        private long earliestMillis;
 
         /** Advances past events that the client is not shown. */
         private @Nullable SyncToken token;
@@ -128,6 +128,7 @@ final class SyncEndpoint {
             if (isLongPoll && now < earliestMillis && countBacklog() > 0) {
                 var _ = eventLoop.schedule(
                         () -> services.workQueue().addLiveTask(this), earliestMillis - now, TimeUnit.MILLISECONDS);
+                earliestMillis = now;
             } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
                 tryResponding();
             }
