@@ -109,3 +109,75 @@ A profile of `c993b43` in the rig, in percent of 2.8 CPU-seconds on the busy hos
 
 No single item is large. Warm, `heal-pair` takes 5.8–7.2 µs an event, against 2–5 for the prototype, which neither authorizes nor serves
 nor has sockets. An import still allocates about 2 KB an event. Flat arrays in place of a pack's eight objects an event are the next step.
+
+## A third less again
+
+**Problem.** `heal-150` took 5.8–6.1 s against a target of 5, and every server's core was busy importing.
+
+### Method
+
+`IngestBenchmark` now imports onto a real database, and its gap has 0.2% state changes and 21 parents an event. The host's load was
+30–100 on 32 cores, and equal runs differed by up to 50%. So all versions ran at once under a profiler, three times, on rotating cores. A figure is
+µs of CPU an event over one cold and two warm rounds, without class loading and the compiler. *Scaled* divides by the time in the SHA-256
+instructions, which no step changed, and takes that as 0.75 µs. That removes part of the noise.
+
+### What each step gains
+
+| Step, cumulative | CPU, µs an event | Scaled, mean | Where, scaled |
+|---|---|---|---|
+| Before (`6ebcf47`) | 13.4, 13.8, 12.3 | 12.4 | |
+| Entries point into the pack's columns, and no `Event` is created for a message (`71cfb07`) | 11.7, 10.5, 11.3 | 11.3 | Collector 1.77 to 1.28 |
+| [Texts stay in their compressed block](stored-packs.md#texts-in-blocks) (`d0830a3`) | 11.2, 10.0, 10.8 | 10.5 | Database and compression 2.34 to 1.36 |
+| A quarter as many values in the ID index (`34dae4d`) | 10.1, 9.0, 8.4 | 9.0 | Database 1.36 to 1.14, append 1.32 to 1.08. Code that it did not touch also fell, by a tenth, so about 0.5 is real |
+| Write batches, memtable blocks and file buffers are reused (`58d1028`) | 7.9, 7.7, 9.7 | 8.7 | Database 1.14 to 0.95 |
+| Sender as an index, parents as a bitmap (`391e25b`), in another series of six runs each | 8.6–10.2, against 8.3–10.5 | 8.5, against 8.6 | Nothing beyond the noise. Kept because a row shrinks by about a third |
+
+All steps, with the servers' options and the ahead-of-time cache, alternating on one core, five times:
+
+| Version | Cold, µs an event | Warm | Building packs |
+|---|---|---|---|
+| `6ebcf47` | 14.5, 14.2, 15.0, 17.0, 12.5 | 9.3–12.9, mean 10.6 | 3.5–5.4, mean 4.3 |
+| As `1bdc74c` | 10.4, 12.1, 12.2, 9.9, 10.9 | 5.2–8.2, mean 6.8 | 2.5–4.7, mean 3.6 |
+
+`heal-pair` with fills at 10,000 events a second, both versions at the same time on swapped cores. The later version also has the commits of others in between.
+
+| Version | Heal, s | CPU of the busier server, s | Peak MiB | Full collections of both servers in a whole run |
+|---|---|---|---|---|
+| `6ebcf47` | 2.14, 2.62, 2.43 | 1.95, 2.42, 2.38 | 233–236 | 4, 6, 5 |
+| As `1bdc74c` | 1.68, 1.79, 1.75 | 1.41, 1.68, 1.71 | 189–199 | 2, 2, 2 |
+
+### Findings
+
+- **I expected flat arrays to matter most.** The first step gained 9%. The rest of an event's five objects cost little: copying them is about a
+  tenth of a young collection by my estimate, so I did not flatten them.
+- **Every byte that reached RocksDB faulted pages in.** The launcher makes the allocator map each block from 256 KiB anew, and batches and
+  memtable blocks were larger than that.
+- **A look-up of an absent ID scanned the store although the heap's tables covered the room.** Announced tips cause such look-ups throughout a heal.
+  The benchmark has none, so this gain is not measured.
+
+### What did not help
+
+| Attempt | Result |
+|---|---|
+| C2 for everything, on the leaner code | 28–34 µs an event cold and 14–17 warm, against 13–14 and 7–11, without the cache |
+| More inlining in C1 (`C1MaxInlineSize=80`) | 17–18 µs cold against 13–14. `C1InlineStackLimit=15` alone gave 3%, which is within the noise |
+| Transparent huge pages | 12.7 µs cold against 13.2, and 7.7 warm against 7.5, as means of 12 runs |
+| A warm-up import, or a larger training run | Not built. A log of a real heal had about 220 compilations, nearly all of small methods outside the import |
+| Fewer bytes in a pack | Not changed. Of 44.3 bytes, texts are 34.8, links 4.3, and keys, IDs and signatures 2.5. Level 19 saves 4.7 and takes 60 times as long |
+
+### What remains
+
+The import in the benchmark, at `58d1028`, in percent:
+
+| Work | Share |
+|---|---|
+| Event IDs: two hashes 13, sort and encoding 11 | 24 |
+| Authorization, half of it for the 1,500 concurrent joins that start this gap | 17 |
+| Young collections | 13 |
+| Signatures and other checks | 13 |
+| Rows, chains and the ID index | 13 |
+| Commits to RocksDB, whose portable build seems to compute its checksums without the processor's instruction | 8 |
+| Decoding | 5 |
+
+In `heal-pair` the import is now a fifth of a server's CPU, from the heal until its client has the gap. Rendering for that client is a quarter. One
+compaction of the keys that the fill's 200,000 sends left is up to a tenth. A higher trigger would make that rarer, but every scan would then open more files.

@@ -14,7 +14,8 @@ A look-up of an old ID scans 1/256 of the index. The alternative, a key an event
 ([stored-packs.md](stored-packs.md#layouts)). The cost showed up where I had not expected it. In a heal the newest 16,384 events are a third of a second of
 bulk, so the parents of *live* events fall out of the in-memory tables, and the scans took 4.8% of all CPU (and 0.6 s on the
 server at the cut). A cache of the positions of recent signed events removed most of those scans, but not with 400 servers. The hash tables of
-recent generations replaced it ([cold-ingest.md](cold-ingest.md#findings)).
+recent generations replaced it ([cold-ingest.md](cold-ingest.md#findings)). With scans that rare, a generation now becomes
+64 values ([cold-ingest.md](cold-ingest.md#a-third-less-again)).
 
 **Rows, first as appended, now by segment.** The first layout stored each append as one value and read 256 rows by a range scan.
 Serving a gap that had arrived live meant 200,000 iterator steps: `loadSegment` was 12.0% of the CPU outside the compiler in a

@@ -66,6 +66,26 @@ client it still runs one, and a server of `federation` ran about seven in a whol
 | `-XX:MaxTenuringThreshold=2`, under live load on an overloaded host | Young pauses of 17 instead of 22 ms, but 14% more promotion. Not kept, because promotion causes the long pauses. |
 | The cache without training data; without class linking | The file shrinks from 53 to 51 and 48 MiB. Without linking, peak memory stayed at 234 MiB. Not kept. |
 
+## Full collections in a heal
+
+**Problem.** A heal with a syncing client promoted about 40 MB. It found the old generation at a random level, so most heals ran a full
+collection of 100–260 ms, which set the confirm p99.
+
+The rig was two pinned servers with 200,000 events a side, 3,000 users, 151 rooms and 300 messages a second, on an overloaded host. One run each, unless stated.
+
+| Option | Result |
+|---|---|
+| G1 with one thread, in two configurations | No full collection, and about the same peak memory. The heal took 3.1 CPU-seconds against 2.6, and 4.9 against 3.5 with a profiler. Confirm p99 was no better: 130 against 131 ms, and 267 against 125. Not kept |
+| A young generation of 32 MiB; of 40 MiB | Promotion in the heal 41–42 MB; 15–27 MB, against 36–44. The old generation loses as much room, and servers with 60 MB of live data would grow. Not kept |
+| A segment enters the large cache only when it is loaded again (**chosen**) | 74 MB promoted against 95 in `IngestBenchmark`. With the shorter rows, 15–27 MB in the rig's heal |
+| `-XX:MaxTenuringThreshold=3` | 12–16 MB in the heal, but 107 MB against 63–67 in the whole run. Not kept |
+| An early collection on a quiet server (**chosen**) | It ran about 6 s before the heal on both servers, and none ran in the heal. The peak fell from 236 to 210 MiB |
+| No collection for the code cache (**chosen**) | Removes one of 55–85 ms soon after each start |
+
+`CollectionPolicy` collects early once 16 MiB have accumulated and a second has passed without a young collection. Such collections take at most
+0.25% of the time. **This does not help a server that is never quiet, or a gap that promotes more than the old generation's free space**: the
+servers of `federation` and `backlog` will still run full collections.
+
 ## Heap for each room
 
 With 1,150 rooms a server peaked at 268–274 MiB, and now at 246. Each room pinned the last segment that it had read, and started its next

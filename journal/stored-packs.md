@@ -33,7 +33,30 @@ and were not committed.
 - Uncompressed rows were 9% faster in the mean; the profile gives compression 4–5%. I did not pay 41% more disk for that.
 - A key for each event costs 4 µs an event, as the prior measurement predicted.
 - Rows that hold no content and point into the packs would remove both the second copy and the compression. Reading one old event
-  would then decode 4,096. I did not build it.
+  would then decode 4,096. I did not build it then; the next section does.
+
+## Texts in blocks
+
+An import decompressed a pack's texts, and compressed them again with the rows. Both copies then went through RocksDB.
+
+A pack of 256 or more events, all new, now keeps its last block, which holds the texts, under a key of its own. A message's row has an
+offset into it, and the stored pack has only the bytes before it. State events and texts above 2 KiB stay as they were, because they are read
+one at a time. [cold-ingest.md](cold-ingest.md#a-third-less-again) has the gain.
+
+Rows without texts, one profile each. Costs are in µs an event, scaled as there:
+
+| zstd level | Compression | Commit | Disk for 200,000 events, MB |
+|---|---|---|---|
+| 1 | 0.49 | 0.55 | 26.1 |
+| −1 | 0.39 | 0.54 | 26.6 |
+| −5 | 0.30 | 0.61 | 28.1 |
+| None (**chosen**) | 0 | 0.64 | 33.6 |
+
+Shorter rows came afterwards, and recover most of that disk space by my count of their fields.
+
+**Cost.** Reading one old message decompresses about 350 KB instead of 55 KB, and at most 1 MiB. History after a split alternates among the
+blocks of all sides, which could defeat a cache of whole blocks at every event. So the cache holds the 16 KiB pages that were read, and a block is
+decompressed once a page at worst.
 
 ## Compression for slow links
 

@@ -14,6 +14,9 @@ final class CollectionPolicy {
     /** Early collections take at most one part in this many of the time, so that they stay out of a latency's p99. */
     static final int MIN_INTERVAL_PER_PAUSE = 400;
 
+    /** Stands for that interval until a first pause is known, so that a start has no early collection. */
+    private static final long FIRST_INTERVAL_NANOS = 60_000_000_000L;
+
     private long acceptedTotalBytes;
     private long liveBytes;
     private long lastUsedBytes;
@@ -27,7 +30,7 @@ final class CollectionPolicy {
     CollectionPolicy(long totalBytes, long nowNanos) {
         acceptedTotalBytes = totalBytes;
         lastYoungCollectionNanos = nowNanos;
-        earliestNanos = nowNanos;
+        earliestNanos = nowNanos + FIRST_INTERVAL_NANOS;
     }
 
     /** Takes a sample. The caller takes one after each young collection, and several a second. */

@@ -29,6 +29,10 @@ class RoomTest {
                 ids.add(west.send(roomId, "x".repeat(ids.size() % 1000 == 0 ? 5000 : 10))
                         .getId());
             }
+            // The heap has tables only for the generations since the last restart.
+            for (int index = 0; index < ids.size(); index += 100) {
+                assertThat(west.getRoom(roomId).findPosition(ids.get(index))).isEqualTo(length - ids.size() + index);
+            }
             west.restartServer(west.store);
             assertThat(west.getRoom(roomId).getLength()).isEqualTo(length);
             assertThat(west.getRoom(roomId).getTipIds()).containsExactly(ids.getLast());
