@@ -43,7 +43,7 @@ A pack of 256 or more events, all new, now keeps its last block, which holds the
 offset into it, and the stored pack has only the bytes before it. State events and texts above 2 KiB stay as they were, because they are read
 one at a time. [cold-ingest.md](cold-ingest.md#a-third-less-again) has the gain.
 
-Rows without texts, one profile each. Costs are in µs an event, scaled as there:
+Rows without texts, one profile each. Costs are in µs an event, scaled so that the hash of an ID takes 0.75:
 
 | zstd level | Compression | Commit | Disk for 200,000 events, MB |
 |---|---|---|---|
