@@ -111,7 +111,8 @@ public final class Dialer {
         demandedTargets.add(target);
     }
 
-    void handleDialed(long connectionId, int roundTripMillis) {
+    /** {@code measuredMillis} is 0 if the kernel has no sample, as after a repeated SYN without TCP timestamps. */
+    void handleDialed(long connectionId, int measuredMillis) {
         Dial dial = dials.get(connectionId);
         if (dial == null) {
             return;
@@ -119,6 +120,7 @@ public final class Dialer {
         long now = scheduler.getNow();
         Peer peer = dial.target.peer;
         dial.phase = Phase.CONNECTED;
+        int roundTripMillis = measuredMillis > 0 ? measuredMillis : (int) (now - dial.startMillis);
         peer.recordRoundTrip(roundTripMillis);
         long lastSynMillis = now - roundTripMillis;
         boolean reducedWindow = peer.failureCount > 0

@@ -58,6 +58,24 @@ class ReconnectionTest {
         assertThat(dialDurations).hasSizeGreaterThan(50).allMatch(millis -> millis < 2000);
     }
 
+    /** Without TCP timestamps the kernel measures no round trip from a repeated SYN. */
+    @Test
+    void distantPeerIsReachedWithoutARoundTripSample() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getServers().forEach(server -> server.setProtocolWrapper(ReconnectionTest::hideDialRoundTrips));
+        Fixture fixture = createDistantPair(simulation, 1800);
+        for (int round = 0; round < 5; round++) {
+            splitPair(fixture, 60_000);
+            fixture.getNetwork().healNetwork();
+
+            simulation.runFor(60_000);
+
+            assertThat(simulation.hasConverged(fixture.roomId(), simulation.getServers()))
+                    .as("converged in round %d", round)
+                    .isTrue();
+        }
+    }
+
     @Test
     void growingGapStartsToHealWithinATenthOfASecondAndThenProbesLess() {
         Fixture fixture = Fixture.createFixture(2);
@@ -95,6 +113,16 @@ class ReconnectionTest {
         fixture.sendMessage(0);
         fixture.sendMessage(1);
         fixture.simulation().runFor(millis);
+    }
+
+    private static Protocol hideDialRoundTrips(ServerProcess process) {
+        return (Protocol) Proxy.newProxyInstance(
+                Protocol.class.getClassLoader(), new Class<?>[] {Protocol.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("onDialed")) {
+                        arguments[1] = 0;
+                    }
+                    return method.invoke(process.getNode(), arguments);
+                });
     }
 
     /** Returns the node of {@code process}, which adds the time from each dial to its TLS handshake to {@code durations}. */
