@@ -110,7 +110,7 @@ A profile of `c993b43` in the rig, in percent of 2.8 CPU-seconds on the busy hos
 No single item is large. Warm, `heal-pair` takes 5.8–7.2 µs an event, against 2–5 for the prototype, which neither authorizes nor serves
 nor has sockets. An import still allocates about 2 KB an event. Flat arrays in place of a pack's eight objects an event are the next step.
 
-## A third less again
+## A leaner import
 
 **Problem.** `heal-150` took 5.8–6.1 s against a target of 5, and every server's core was busy importing.
 
@@ -138,6 +138,9 @@ All steps, with the servers' options and the ahead-of-time cache, alternating on
 |---|---|---|---|
 | `6ebcf47` | 14.5, 14.2, 15.0, 17.0, 12.5 | 9.3–12.9, mean 10.6 | 3.5–5.4, mean 4.3 |
 | As `1bdc74c` | 10.4, 12.1, 12.2, 9.9, 10.9 | 5.2–8.2, mean 6.8 | 2.5–4.7, mean 3.6 |
+
+With 1,000,000 events, three runs of each at once: cold 7.1–8.3 µs against 9.5–10.4, warm 5.2–7.3 against 7.9–10.9, and about 128 MiB of disk against 170.
+A cold round here also pays for the JVM's start, which a server has behind it.
 
 `heal-pair` with fills at 10,000 events a second, both versions at the same time on swapped cores. The later version also has the commits of others in between.
 

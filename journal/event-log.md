@@ -15,7 +15,7 @@ A look-up of an old ID scans 1/256 of the index. The alternative, a key an event
 bulk, so the parents of *live* events fall out of the in-memory tables, and the scans took 4.8% of all CPU (and 0.6 s on the
 server at the cut). A cache of the positions of recent signed events removed most of those scans, but not with 400 servers. The hash tables of
 recent generations replaced it ([cold-ingest.md](cold-ingest.md#findings)). With scans that rare, a generation now becomes
-64 values ([cold-ingest.md](cold-ingest.md#a-third-less-again)).
+64 values ([cold-ingest.md](cold-ingest.md#a-leaner-import)).
 
 **Rows, first as appended, now by segment.** The first layout stored each append as one value and read 256 rows by a range scan.
 Serving a gap that had arrived live meant 200,000 iterator steps: `loadSegment` was 12.0% of the CPU outside the compiler in a

@@ -41,7 +41,7 @@ An import decompressed a pack's texts, and compressed them again with the rows. 
 
 A pack of 256 or more events, all new, now keeps its last block, which holds the texts, under a key of its own. A message's row has an
 offset into it, and the stored pack has only the bytes before it. State events and texts above 2 KiB stay as they were, because they are read
-one at a time. [cold-ingest.md](cold-ingest.md#a-third-less-again) has the gain.
+one at a time. [cold-ingest.md](cold-ingest.md#a-leaner-import) has the gain.
 
 Rows without texts, one profile each. Costs are in µs an event, scaled so that the hash of an ID takes 0.75:
 
@@ -52,7 +52,7 @@ Rows without texts, one profile each. Costs are in µs an event, scaled so that 
 | −5 | 0.30 | 0.61 | 28.1 |
 | None (**chosen**) | 0 | 0.64 | 33.6 |
 
-Shorter rows came afterwards, and recover most of that disk space by my count of their fields.
+Shorter rows came afterwards, and recovered that disk space: a million events take about 128 MiB.
 
 **Cost.** Reading one old message decompresses about 350 KB instead of 55 KB, and at most 1 MiB. History after a split alternates among the
 blocks of all sides, which could defeat a cache of whole blocks at every event. So the cache holds the 16 KiB pages that were read, and a block is
