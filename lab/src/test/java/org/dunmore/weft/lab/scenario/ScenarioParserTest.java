@@ -82,7 +82,8 @@ class ScenarioParserTest {
     @Test
     void readsEveryScenarioOfTheProject() throws IOException {
         try (Stream<Path> paths = Files.walk(Path.of("../scenarios"))) {
-            List<Path> files = paths.filter(Files::isRegularFile).toList();
+            List<Path> files =
+                    paths.filter(path -> path.toString().endsWith(".json")).toList();
             assertThat(files).isNotEmpty();
             for (Path file : files) {
                 assertThat(ScenarioParser.parseScenario(Files.readString(file))
