@@ -9,7 +9,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
  */
 public interface Protocol {
     /** The TLS application protocol name, which carries the wire format version. */
-    String APPLICATION_PROTOCOL = "weft/1";
+    String APPLICATION_PROTOCOL = "weft/2";
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;
