@@ -20,7 +20,7 @@ and the crossing of every room.
 
 - A live event takes up to about seven hops. On virtual machines with a 2 ms round trip, delivery in `heal-150` had a median of 23 ms and a
   p99 of 51 ms before the cut; in a split the baseline's direct push had 9 and 24 ms against the tree's 21 and 44.
-- When a cut falls across tree edges, delivery inside a side stops until the response timeout, about 2.5 to 4 s. Direct push has no such pause.
+- When a cut falls across tree edges, delivery inside a side stops for 1 to 2 s ([reconnection.md](reconnection.md)). Direct push has no such pause.
 - The two servers at the cut both serve and import a whole gap, so they set the heal time.
 
 ## Wrong guesses
