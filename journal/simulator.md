@@ -143,3 +143,47 @@ Each scripted regression test in `RemovalTest`, `WithheldLeaveTest` and `Hostile
 | 130,001 to 146,000 | 3 | The metered parent again; a rejoin that only a withholding member confirmed; `false_summary` on 256 kbit/s |
 
 The ping is fixed. The other three kinds are open: 3 in the last 68,000 seeds. Three receipts for a join, as for a leave, might fix the second, but triple the offers of every set-up; I did not try it.
+
+## The open seeds, traced
+
+The first five fail at fd25c4d, and the last two appeared in fresh ranges. Each has a scripted test that fails without its fix.
+
+| Seed | Root cause | Fix | Test |
+|---|---|---|---|
+| 3540 | Rights were those of the last state resolution | [read-rights.md](read-rights.md) | `RemovalDuringCatchUpTest` |
+| 99948 | Any event of the room restarted a join's 50 s timeout, here its own server's removal from another stream. By reading: each queued join also waited anew for a server that had just timed out | Only an attempt's own events count; queued joins share timeouts | `JoinTest` |
+| 92832 | Not the filled link: a graft across it took 0.6 s. A claimed backlog and unverified bytes held off every graft, although 13 events were missing | `SmallGapCheck` | `FilledLinkTest` |
+| 118577 | A wiped server had a proof of its room, but knew no member except the withholding one | `DirectorySweep` for a lost room | `FalsePresenceTest` |
+| 132245 | One receipt ended the offers of a join. And one absent member stopped the rechecks of all members that had failed a dial | Three receipts; rechecks go on | `FalsePresenceTest`, `ContactTest` |
+| 235982 | A restored server behind NAT lacked a room whose only dialable member was metered | It calls on 16 servers after each start | `DiskLossTest` |
+| 255964 | A restarted server stored no event, so it audited at the idle rate | A start or a heal counts as activity | `FalsePresenceTest` |
+
+**`SmallGapCheck`.** Shorter waits would cost copies of real gaps, so the server measures the gap instead: heads give the number of missing events. The worst delivery
+in `FilledLinkTest`, by the attacker's index 0, 1, 3 and 4, was 20.8, 48.3, 50.4 and 20.6 s before, and 17.4, 17.9, 18.8 and 18.1 s with the first version. That version
+asked whenever tips were overdue behind a backlog, and failed the narrowband test. The second asks only if no large pack has been stored for 12 s.
+
+| `narrowband-12`, seeds 1 to 3 | Heal, s | Bytes of `Heads` |
+|---|---|---|
+| Before | 92.5, 91.4, 98.6 | 0 |
+| First version | 111.8, 102.6, 127.4 | 38,450 to 56,839 |
+| Second version | 101.5, 90.0, 103.2 | 0 |
+
+Seeds 4 to 11 took 86.8 to 102.5 s before and 85.3 to 102.2 s after, so I take the rest of the difference for noise. These runs include the fixes for 99948, 118577
+and 132245. `satellite-40` stayed at 13.71 s, `radio-40` went from 48.2 to 47.3 s, and a metered server's idle traffic stayed at 240 bit/s (one seed each).
+
+## Second review
+
+The reviewer had written neither the exemption nor the scripts.
+
+**`canConnect`** excuses a server that knows no address that it can reach. That follows from the design, which gives a server only seed addresses and gossip. It was too wide in
+two ways. It ignored connections that others opened, which carry the directory too; they now count. And it trusts the server's own directory, so it would excuse a
+server that lost the directory in a restart; `ContactTest` now has that case.
+
+**The scripts that replaced five numbered seeds** were checked by removing each fix of d86e449 alone.
+
+| Fix removed | Caught | Now |
+|---|---|---|
+| The sweep's retries | By `DiskLossTest` | |
+| A metered server's audits | No: the script passed through a recheck | A second case in `MeteredMemberTest` |
+| A metered server's rechecks of parent candidates | No | Still not. `BridgeFinder` rechecks the same members, which I think is why |
+| A join's return to a source that has become reachable | It had no script; the existing one covers a source that refused | A case in `HostileJoinSourceTest` |
