@@ -49,7 +49,8 @@ final class SmallGapCheck {
         if (awaitsHeads && mayGraft()) {
             long missingCount =
                     heads.stream().mapToLong(this::countMissingEvents).sum();
-            if (missingCount > 0 && missingCount <= MAX_EVENT_COUNT) {
+            // No heads mean that the peer regards this server as removed, and has only the removal for it.
+            if (heads.isEmpty() || (missingCount > 0 && missingCount <= MAX_EVENT_COUNT)) {
                 link.getSubscription().startGraft(replica.getNow());
             }
         }
