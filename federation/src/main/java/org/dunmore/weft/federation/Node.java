@@ -279,7 +279,7 @@ public final class Node implements Protocol, RoomGateway {
                 : new RoomStatus(
                         List.copyOf(replica.getRoom().getServers().getJoinedServers()),
                         replica.getDissemination().getUnreachableMembers(),
-                        Math.max(replica.getPendingEventCount(), replica.getBacklogCount(null)));
+                        replica.getPendingEventCount());
     }
 
     @Override

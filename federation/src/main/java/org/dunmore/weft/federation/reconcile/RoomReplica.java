@@ -128,16 +128,19 @@ public final class RoomReplica {
         return replicator.getLastBulkMillis();
     }
 
+    /** Returns whether a large gap is arriving, also if the source passes each of its packs on at once. */
     public boolean isCatchingUp() {
         return (getNow() - getLastBulkMillis() < BUSY_INTERVAL_MILLIS || hasQueuedPacks())
                 && getPendingEventCount() >= OutboundStream.MIN_TARGET_COUNT;
     }
 
+    /** Returns how many events are on their way, as the sources and the tree claim. */
     public int getPendingEventCount() {
-        return inboundStreams.stream()
-                .mapToInt(InboundStream::getBacklogCount)
-                .max()
-                .orElse(0);
+        int count = getBacklogCount(null);
+        for (InboundStream stream : inboundStreams) {
+            count = Math.max(count, stream.getBacklogCount());
+        }
+        return count;
     }
 
     /**
