@@ -46,3 +46,9 @@ about a third of what `headroom` gives a server. One run each, stopped at 150 s;
 
 The first form of that delay had no memory: each new token ended it, and all rooms grafted at once. It gained 12% in subscriptions. I rejected a budget on
 all grafts without building it, because a neighbor that withholds in many rooms would use it up. Withholding causes no duplicates.
+
+## Who counts as catching up
+
+Bulk `/sync` yields to an import only in a catch-up, and a server saw one only if its direct source had a backlog. Below a relay that passed each pack on
+at once, rendering for clients competed with the import until the server had fallen behind. The tree's `Backlog` reports now count too. The gain is **not shown**:
+20 servers on four cores of an overloaded host took 49.9 and 46.7 CPU-seconds without it, and 44.8 and 53.4 with it. I kept it because it is what the pause was meant to do.
