@@ -66,13 +66,13 @@ It now also waits for 20 s after any peer's return. One seed still sends 1.24 co
 
 ## Upkeep
 
-All simulated. *Federation* is 240 servers in 8 sites with 411 rooms, 10 s after a heal without a large gap.
+All simulated. *Federation* is 240 servers in 8 sites with 411 rooms, 10 s after a heal without a large gap. Unrelated commits lie between some pairs of runs.
 
 | Change | Effect by itself |
 |---|---|
 | Each server audits in its own order. All had started with the same names | `idle-split`: the busiest server 12.0 to 6.8 kbit/s |
 | Local probes pause for 3 s after a success | Federation: 5.25 to 4.45 MB across the cut, and 5,422 to 2,553 dials |
-| Unused local connections close after 40 s | Not measured alone. With the audit's order, the most connections of a server in `crowded-radio` fell from 79 to 52 |
+| Unused local connections close after 40 s | Not measured alone. With the audit's order and the last row, the most connections of a server in `crowded-radio` fell from 79 to 52 |
 | Cached distances and congestion, and leases in an array | The dialer's CPU time in `cut-under-load` fell by half, to 12% of the simulated waits. The tree's fell by a fifth |
 | Rooms prefer open connections to other sites (`803263f`, removed) | Federation: a median of 51 connections instead of 54, and 1% more bytes |
 
