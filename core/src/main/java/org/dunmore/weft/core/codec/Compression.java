@@ -9,6 +9,13 @@ import java.lang.ref.Cleaner;
 /** Length-prefixed blocks that are zstd-compressed where that makes them shorter. Thread-safe. */
 public final class Compression {
     private static final int MAX_HEADER_BYTES = 10;
+
+    /**
+     * A frame may have one zstd block for this many bytes of content, and two more. A block of 16 bytes can make the
+     * decoder build its entropy tables, which takes 4 µs. The encoder's blocks hold 8 to 128 KiB.
+     */
+    private static final int MIN_BYTES_PER_ZSTD_BLOCK = 1024;
+
     private static final Cleaner CLEANER = Cleaner.create();
     private static final ThreadLocal<Contexts> CONTEXTS = ThreadLocal.withInitial(Compression::createContexts);
 
@@ -59,6 +66,7 @@ public final class Compression {
         byte[] block = new byte[length];
         try {
             requireSingleFrame(frame);
+            checkZstdBlockCount(frame, 2 + length / MIN_BYTES_PER_ZSTD_BLOCK);
             int actualLength = CONTEXTS.get()
                     .decompressor
                     .decompressByteArray(block, 0, length, frame.getBuffer(), frame.getOffset(), frame.getRemaining());
@@ -92,5 +100,28 @@ public final class Compression {
         if (length == 0 || Zstd.findFrameCompressedSize(frame.getBuffer(), frame.getOffset(), length) != length) {
             throw new MalformedDataException("invalid zstd frame: a block must be exactly one frame");
         }
+    }
+
+    /** Reads the frame header and the block headers (RFC 8878, 3.1.1). The library has no call that counts blocks. */
+    private static void checkZstdBlockCount(ByteReader frame, int maxCount) {
+        ByteReader reader =
+                new ByteReader(frame.getBuffer(), frame.getOffset(), frame.getOffset() + frame.getRemaining());
+        reader.skip(Integer.BYTES);
+        int descriptor = reader.readByte();
+        boolean singleSegment = (descriptor & 0x20) != 0;
+        int windowBytes = singleSegment ? 0 : 1;
+        int dictionaryIdBytes = (1 << (descriptor & 3)) / 2;
+        int contentSizeBytes = ((descriptor >> 6) == 0 && !singleSegment) ? 0 : 1 << (descriptor >> 6);
+        reader.skip(windowBytes + dictionaryIdBytes + contentSizeBytes);
+        for (int count = 0; count < maxCount; count++) {
+            int header = reader.readByte() | (reader.readByte() << 8) | (reader.readByte() << 16);
+            boolean last = (header & 1) != 0;
+            if (last) {
+                return;
+            }
+            boolean runLengthEncoded = ((header >> 1) & 3) == 1;
+            reader.skip(runLengthEncoded ? 1 : header >> 3);
+        }
+        throw new MalformedDataException("invalid zstd frame: it has more than " + maxCount + " blocks");
     }
 }

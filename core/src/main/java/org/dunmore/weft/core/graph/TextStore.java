@@ -21,7 +21,7 @@ final class TextStore {
     /** A longer text is stored under its own key, which bounds a segment at about 800 KiB. */
     static final int MAX_SHORT_TEXT_BYTES = 2048;
 
-    /** Bounds the time to read one text at about a millisecond. */
+    /** Bounds the time to read one text at about a millisecond, or 5 ms in a frame that was crafted to be slow. */
     static final int MAX_BLOCK_BYTES = 1 << 20;
 
     /** Exceeds the number of pages in a block, so that a block's position plus a page's index identifies the page. */
