@@ -117,4 +117,4 @@ message that cites none of the gap still waits behind what arrived before it. Ot
 - Clients share a chunk only within 3 MiB of each other. In `SyncBenchmark gap 150` on the overloaded host they drifted apart, and the loop
   took 17.6, 21.5 and 25.3 s before and 15.5, 21.2 and 14.5 s after. In step they had taken 6–7 s (`sync.md`).
 - At 400 servers, observers finished 3.6 s after the servers with one large room, but 44 s after them with the hour's backlog and about 25 s
-  in the eight-site run. Two servers with 88 rooms did not reproduce that: 872 chunks were rendered and 846 used. The runner is the suspect.
+  in the eight-site run. Two servers with 88 rooms did not reproduce that: 872 chunks were rendered and 846 used. The runner was slow there ([batching.md](batching.md#clients-after-the-hours-backlog)).
