@@ -2,7 +2,7 @@ package org.dunmore.weft.server;
 
 /**
  * Decides from samples of the heap when a full collection is due: when the heap has grown, and earlier on a quiet server.
- * A catch-up then finds room in the old generation, and is rarely interrupted. See journal/jvm-options.md.
+ * A catch-up then starts with free space in the old generation, and is rarely interrupted. See journal/jvm-options.md.
  */
 final class CollectionPolicy {
     /** A server is quiet if this passes without a young collection. A catch-up on half a core runs five in that time. */
@@ -11,10 +11,10 @@ final class CollectionPolicy {
     /** What must have accumulated since the last full collection. A survivor space can hold a third of it. */
     static final long MIN_RECLAIMABLE_BYTES = 16 << 20;
 
-    /** Early collections take at most one part in this many of the time, so that they stay out of a latency's p99. */
+    /** The least ratio of the time between early collections to their pause, which keeps them out of a latency's p99. */
     static final int MIN_INTERVAL_PER_PAUSE = 400;
 
-    /** Stands for that interval until a first pause is known, so that a start has no early collection. */
+    /** Replaces that interval until a first pause is known, so that a start has no early collection. */
     private static final long FIRST_INTERVAL_NANOS = 60_000_000_000L;
 
     private long acceptedTotalBytes;

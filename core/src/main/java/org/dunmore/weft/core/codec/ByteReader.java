@@ -128,7 +128,7 @@ public final class ByteReader {
      * Fills {@code values} from {@code startIndex} on with integers that descend from below {@code bound} and are not
      * negative. Each is a varint of how many integers it skips.
      */
-    public void readDescending(int bound, int[] values, int startIndex, String fieldName) {
+    public void readDescendingIntegers(int bound, int[] values, int startIndex, String fieldName) {
         byte[] bytes = buffer;
         int next = offset;
         int value = bound;

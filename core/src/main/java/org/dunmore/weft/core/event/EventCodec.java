@@ -51,7 +51,8 @@ public final class EventCodec {
     /**
      * Like {@link #createEvent}, but returns only the ID.
      *
-     * @param references the indexes in {@code ids} of all cited events; if {@code sequence} is above 1, the first is {@code previous}
+     * @param references the indexes in {@code ids} of all cited events; if {@code sequence} is above 1, the first is
+     *     {@code previous}
      */
     public EventId computeId(
             EventId roomReference,

@@ -61,10 +61,6 @@ public record Pack(
             this(origin, sequence, references, timestamp, PackedBody.fromBody(body), signature);
         }
 
-        public EventBody body() {
-            return packedBody.toBody();
-        }
-
         public int getWeight() {
             return computeWeight(sequence, references.length, packedBody);
         }

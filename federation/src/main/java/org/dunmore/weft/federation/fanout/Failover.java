@@ -61,16 +61,16 @@ final class Failover {
         List<Peer> others =
                 neighbors.stream().filter(peer -> !peer.equals(parent)).toList();
         boolean distant = !others.isEmpty() && others.getFirst().hasLongRoundTrip();
-        boolean guardsGap = distant && isLargeGapInTransit(now);
-        if (guardsGap) {
+        boolean needsDistantStandby = distant && isLargeGapInTransit(now);
+        if (needsDistantStandby) {
             peers.getDialer().renewDemand(others.getFirst(), Dialer.Demand.CONNECT);
             connection.checkAlive(MAX_SILENCE_MILLIS / 2);
         }
         if (!connection.isOverdue()) {
             standby = null;
         } else if (standby == null || !standby.isConnected() || standby.isOverdue() || !others.contains(standby)) {
-            boolean cheap = distant ? guardsGap : !peers.isHealing();
-            standby = cheap ? findStandby(others, now) : null;
+            boolean standbyPermitted = distant ? needsDistantStandby : !peers.isHealing();
+            standby = standbyPermitted ? findStandby(others, now) : null;
             if (standby != null) {
                 LOG.debug(
                         "Following {} in {} while the parent is overdue",
@@ -78,7 +78,7 @@ final class Failover {
                         replica.getRoom().getId());
             }
         }
-        return guardsGap || connection.isOverdue();
+        return needsDistantStandby || connection.isOverdue();
     }
 
     private static @Nullable Peer findStandby(List<Peer> others, long now) {

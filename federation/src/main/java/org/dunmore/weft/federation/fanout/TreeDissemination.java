@@ -66,9 +66,11 @@ public final class TreeDissemination implements Dissemination {
 
     private long connectingSinceMillis;
     private boolean distancesPending;
-    /** The room's length at the last update, and at the last with a parent or else the first. */
-    private int probedLength;
 
+    /** The room's length at the last update of the tree. */
+    private int lengthAtLastUpdate;
+
+    /** The room's length at the last update that had a parent, or else at the first update. */
     private int lengthWithParent = Integer.MAX_VALUE;
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
@@ -99,8 +101,8 @@ public final class TreeDissemination implements Dissemination {
         timing.countMembers();
         List<Peer> neighbors = selectNeighbors(now);
         updateParent(neighbors, now);
-        probedLength = replica.getRoom().getLength();
-        lengthWithParent = parent == null ? Math.min(lengthWithParent, probedLength) : probedLength;
+        lengthAtLastUpdate = replica.getRoom().getLength();
+        lengthWithParent = parent == null ? Math.min(lengthWithParent, lengthAtLastUpdate) : lengthAtLastUpdate;
         boolean searching = failover.updateStandby(parent, neighbors, now) || (parent == null && !candidates.isEmpty());
         long nextMillis = bridgeFinder.updateBridge(now);
         setLinkModes(neighbors, now);
@@ -180,7 +182,7 @@ public final class TreeDissemination implements Dissemination {
 
     private Dialer.Demand selectParentProbe(Peer candidate) {
         int length = replica.getRoom().getLength();
-        if (length > probedLength
+        if (length > lengthAtLastUpdate
                 && length - lengthWithParent >= Failover.LARGE_GAP_EVENT_COUNT
                 && candidate.hasShortRoundTrip()) {
             return Dialer.Demand.GAP_PROBE;

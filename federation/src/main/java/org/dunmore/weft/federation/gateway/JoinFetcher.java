@@ -120,7 +120,7 @@ public final class JoinFetcher {
         /** The time of the request, or the end of the last attempt that brought events. */
         private long progressMillis;
 
-        /** The peers for whose connection this join, or one before it, has waited in vain since this join's request. */
+        /** The peers whose connection has timed out for this join, or for one before it, since this join's request. */
         private final Set<Peer> timedOutPeers = new HashSet<>();
 
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The demands on one peer, and when it was last dialed. */
+@SuppressWarnings("EnumOrdinal") // A split renews thousands of demands a second, and an EnumMap would box each time.
 final class DialTarget {
     final Peer peer;
     long lastDialMillis = Scheduler.DISTANT_PAST;
@@ -20,20 +21,16 @@ final class DialTarget {
         this.peer = peer;
     }
 
-    @SuppressWarnings(
-            "EnumOrdinal") // A split renews thousands of demands a second, and an EnumMap would box each time.
     void renewDemand(Dialer.Demand demand, long now) {
         lastLeaseEnd = now + Dialer.LEASE_MILLIS;
         leaseEnds[demand.ordinal()] = lastLeaseEnd;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     void endProbes() {
         Arrays.fill(leaseEnds, 0, Dialer.Demand.LAZY_CONNECT.ordinal(), 0);
         lastLeaseEnd = Arrays.stream(leaseEnds).max().orElseThrow();
     }
 
-    @SuppressWarnings("EnumOrdinal")
     boolean hasDemand(Dialer.Demand demand, long now) {
         return leaseEnds[demand.ordinal()] > now;
     }

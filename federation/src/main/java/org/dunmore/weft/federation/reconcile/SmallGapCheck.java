@@ -9,8 +9,9 @@ import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 
 /**
- * Asks one peer for its heads when its tips stay missing behind a claimed large gap of which no pack arrives, and grafts it if they show few events.
- * Such a graft costs little even if the claim is true. Without it, a false claim on a slow link delays them by minutes.
+ * Requests one peer's heads if its tips stay missing while a large gap is claimed and no pack of that gap arrives. If
+ * the heads show few missing events, it grafts the peer, which costs little even if the claim is true. Without this
+ * check, a false claim on a slow link delays those events by minutes.
  */
 final class SmallGapCheck {
     static final long MIN_DELAY_MILLIS = 12_000;

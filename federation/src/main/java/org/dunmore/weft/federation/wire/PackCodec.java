@@ -304,7 +304,7 @@ public final class PackCodec {
             if (firstParent == 1) {
                 references[0] = previous;
             }
-            columns[LINKS].readDescending(reference, references, firstParent, "parent distance");
+            columns[LINKS].readDescendingIntegers(reference, references, firstParent, "parent distance");
             return references;
         }
 

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
@@ -102,7 +101,7 @@ public final class IngestBenchmark {
                     "import %.2f, serve %.2f microseconds of CPU an event%n",
                     (importedNanos - startNanos) / 1000.0 / room.getLength(),
                     (getCpuNanos() - importedNanos) / 1000.0 / room.getLength());
-            eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+            Sockets.stopEventLoop(eventLoop);
         }
         DataDirectories.deleteDirectory(directory);
     }

@@ -225,10 +225,10 @@ public final class EventTable {
         int origin = mayBeHidden.test(sender, span.type)
                 ? -1
                 : serverIndexes.getOrDefault(Identifiers.getServerName(sender), -1);
-        return openRow(span, id, origin, line);
+        return internRow(span, id, origin, line);
     }
 
-    private synchronized int openRow(Span span, EventId id, int origin, byte[] line) {
+    private synchronized int internRow(Span span, EventId id, int origin, byte[] line) {
         int newIndex = rows.getCount();
         int firstIndex = firstIndexes.computeIfAbsent(findKey(id), _ -> newIndex);
         int index = firstIndex == newIndex || rows.getFingerprint(firstIndex) == span.fingerprint

@@ -89,7 +89,7 @@ class ReadRightsTest {
         assertThat(recordResponses().stream()
                         .filter(message -> message instanceof PackChunk chunk && chunk.streamId() >= FIRST_STREAM_ID)
                         .flatMap(chunk -> PackCodec.decode(((PackChunk) chunk).bytes()).entries().stream())
-                        .map(entry -> entry.body().type()))
+                        .map(entry -> entry.packedBody().type()))
                 .contains(EventTypes.MEMBER)
                 .doesNotContain(EventTypes.MESSAGE);
         assertThat(AttackFixture.findPositions(simulation.getServer(2).getRoom(roomId), "m.text"))

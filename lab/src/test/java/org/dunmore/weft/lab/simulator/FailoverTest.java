@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** How soon a tree replaces a neighbor that has fallen silent. Times are simulated. */
+/** How soon a tree replaces a neighbor that has stopped responding. Times are simulated. */
 class FailoverTest {
     private static final int SIDE_SIZE = 8;
     private static final long INTERRUPT_BYTES = 1_000_000;
@@ -52,7 +52,7 @@ class FailoverTest {
         assertThat(pausedMillis - undisturbedMillis).isLessThan(5500);
     }
 
-    /** Returns the heal time. {@code fault} strikes the server of {@code side} that first sends much across the link. */
+    /** Returns the heal time. {@code fault} is applied to the first server of {@code side} to send 1 MB across the link. */
     private static long healSatellite(int seed, int side, Consumer<SimulatedServer> fault) {
         Simulation simulation = new Simulation(seed, 2 * SIDE_SIZE);
         simulation.disableEventChecks();
@@ -84,13 +84,13 @@ class FailoverTest {
                 () -> sentBytes.values().stream().anyMatch(bytes -> bytes > INTERRUPT_BYTES),
                 60_000,
                 () -> "no transfer");
-        SimulatedServer end = Collections.max(sentBytes.entrySet(), Map.Entry.comparingByValue())
+        SimulatedServer sender = Collections.max(sentBytes.entrySet(), Map.Entry.comparingByValue())
                 .getKey();
-        fault.accept(end);
+        fault.accept(sender);
         return millis
                 + simulation.runUntil(
                         () -> simulation.getServers().stream()
-                                .filter(server -> !server.equals(end))
+                                .filter(server -> !server.equals(sender))
                                 .allMatch(server ->
                                         lastIds.stream().allMatch(id -> server.hasEvent(fixture.roomId(), id))),
                         60_000,

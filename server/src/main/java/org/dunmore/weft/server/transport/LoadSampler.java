@@ -15,7 +15,7 @@ public final class LoadSampler {
     private static final int PERIOD_MILLIS = 250;
 
     /** Starts with the nanoseconds that the thread has run, and those that it has waited for a core. */
-    private static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
+    static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
 
     private final EventLoop eventLoop;
     private final PollInterval interval;

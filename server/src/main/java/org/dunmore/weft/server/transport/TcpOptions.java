@@ -67,7 +67,8 @@ public final class TcpOptions {
 
     /**
      * Starts BBR afresh with the present window if the round trip is long (journal/reconnection.md). Selecting the
-     * algorithm in use would not reset it, and every process may select Reno.
+     * algorithm in use would not reset it. The kernel permits Reno and its default algorithm to every process, unless
+     * {@code tcp_allowed_congestion_control} is set later.
      */
     static void restartBbr(Channel channel, int roundTripMillis) {
         if (roundTripMillis >= MIN_RESTART_ROUND_TRIP_MILLIS && selectCongestionControl(channel, BBR)) {

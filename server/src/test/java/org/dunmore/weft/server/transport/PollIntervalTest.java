@@ -1,11 +1,14 @@
 package org.dunmore.weft.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,16 +43,16 @@ class PollIntervalTest implements IoHandlerContext {
 
     @Test
     @Timeout(60)
-    void samplerNoticesWorkOfTheEventLoop() {
+    void samplerMeasuresWorkOfTheEventLoop() throws Exception {
+        Path statisticsFile = LoadSampler.STATISTICS_FILE;
+        assumeTrue(Files.exists(statisticsFile)
+                && !Files.readString(statisticsFile).startsWith("0 0 0"));
         EventLoop eventLoop = Sockets.createEventLoop(interval);
         try {
             eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true)::startSampling);
             long nanos = 0;
             while (nanos == 0) {
-                nanos = eventLoop
-                        .submit(interval::getNanos)
-                        .syncUninterruptibly()
-                        .getNow();
+                nanos = eventLoop.submit(interval::getNanos).get();
             }
             assertThat(nanos).isBetween(1L, TimeUnit.MILLISECONDS.toNanos(80));
         } finally {
