@@ -128,3 +128,32 @@ reproductions above were repeated on 73926fc with the same results. One new leak
 | Responses are encoded without `HttpServerCodec` | Its other duties are kept: `HEAD` has no body, and a request with both `Content-Length` and `Transfer-Encoding` gets 400 and a close. Both were tried live |
 | `Sha256` calls a private method of the provider | In 2.5.0 it has no state, and the caller checks the bounds. An upgrade that removes it fails at the start |
 | zstd writes into the output buffer | The bound is reserved first |
+
+## Third pass
+
+The changes from fd25c4d to d1e4872, by a model that wrote none of them. Sources: netty-transport 4.2.21, the provider 2.5.0 and its
+`hash_template.cpp.template`, RocksDB as above, and copies of Linux's `tcp_cong.c` and `fs/proc/base.c` and of HotSpot's code cache
+that are of other versions than those in use.
+
+**A valid zstd frame can be slow.** The limits covered a frame's length and its content's length, but not its number of blocks. A block of 16 bytes
+can declare three entropy tables, and yield 3 bytes. Timed on the library alone, three times each, on a busy host:
+
+| Blocks | Frame; content, bytes | Decoding, ms | Consequence |
+|---|---|---|---|
+| 380,000 | 6,080,030; 1,926,432 | 1,482–1,688 | One slice of an import, which is charged about 61 ms for these bytes |
+| 60,000 | 960,030; 966,432 | 226–463 | `TextStore` keeps such a block and decodes it for each uncached page. Relays pass it on unchanged |
+| 1,000 | 16,030; 789,432 | 4.2–8.3, after a first call of 35 | About the new limit for 1 MiB |
+
+`Compression` now refuses a frame with more than 2 + length / 1,024 blocks (`CompressionTest`). The encoder splits at no less than 8 KiB. Not keeping
+such a block would have left the first row, and charging for the time would have needed a clock in `core`. I did not send such a pack to a server.
+
+| Assumption | Assessment |
+|---|---|
+| A stored block reads as it did at the import | The same bytes pass the same decoder and bound, and the import requires that the texts fill the block |
+| `PacedIoHandler` loses no wake-up | Netty calls `wakeup` after it queues a task, and `unpark` leaves a permit. All seven methods are forwarded, and the loop calls `prepareToDestroy` itself. A timer can be one interval late |
+| A `WriteBatch` can be reused | `Clear` resets its contents, flags and protection entries. It also runs after a failed write |
+| Smaller arena blocks keep the sync before a new log file | A memtable is now replaced at no less than 98% of its limit, so the sync from 75% still precedes it |
+| `fastDigest(digest, buffer, offset, length)` | It writes 32 bytes at index 0 and trusts its arguments. `Sha256` checks both arrays |
+| `schedstat` starts with run and wait time in nanoseconds | Yes. The file needs `CONFIG_SCHED_INFO`, and some kernels print zeros. Either way the interval stays 0 |
+| Selecting Reno and then BBR restarts BBR | Yes. **Left:** selecting the algorithm in use skips the permission check. If a socket has BBR from a route or the default although `tcp_allowed_congestion_control` excludes it, it stays on Reno. The setting of docs/operations.md permits BBR |
+| `-XX:-UseCodeCacheFlushing`, `SweeperThreshold=100` | No collection for the code cache until it is 90% full. A full one ends compilation for good; `jvm.options` puts its use at a quarter |

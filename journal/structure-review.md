@@ -57,3 +57,26 @@ still apply. Earlier entries of this journal use the former names, such as `Room
 | `Pack.fromEvents`, one overload of `PackBuilder.buildPack`, one constructor of `EventId` and `MemoryStore.copy` serve only the lab and tests | They are short, and the hostile servers and the simulator need them |
 | `read`, `write`, `encode`, `decode`, `parse` and the collection verbs on value types | The type is the noun, as in the JDK |
 | `alice` and `bob` in tests | They are the usual placeholders |
+
+## Second pass
+
+All changes from fd25c4d to d1e4872 were read, with their tests and documents, by a model that wrote none of them. Of 25 pairs of repeated
+runs of six lines, 23 matched by shape alone; the one exact pair that I opened is a parameter list. Every new test asserts, or waits with a timeout. No new
+member of the product lacked a caller by name. Seeds 0 to 200 take 1,688,602 steps before and after these changes.
+
+| Kind | Finding | Change |
+|---|---|---|
+| Dead | `Pack.Entry.body` looked like an accessor, copied the content, and served one test. The search by name missed it | Removed |
+| Repeated | `IngestBenchmark` had its own way to stop an event loop | `Sockets.stopEventLoop` |
+| Test | `PollIntervalTest` would never have ended on a kernel without scheduling statistics, since its wait ignored the timeout's interrupt | It is skipped there, and the wait can be interrupted |
+| Names | `readDescending`, `openRow`, `probedLength`, `guardsGap`, `cheap`; a few metaphors in comments | Renamed or reworded |
+| Documents | docs/limits.md lacked the idle timeout of 40 s | Added |
+
+In a fresh clone, a user without root ran the demo (60 s with the build), the three servers of the operations page, `backup`, `verify` and
+`restore` without a fault. That user had a copy of the Maven cache, and the backup held an account but no room.
+
+| Left as it is | Why |
+|---|---|
+| `scripts/measure-heal.sh` and `scenarios/capacity/compare.sh` both run a scenario on other versions | They report different things, and recorded figures name them |
+| `PackImport`, `PackEvents` and `PackVerifier` share arrays as fields | They are the import's hot path, in one package |
+| `SeedDialer` dials a seed through the first peer whose descriptor lists that address, so a hostile server that lists it can receive the dial instead | By reading. A connection to that server already counted as one to the seed, an empty directory still dials the address, and rooms dial their members themselves |
