@@ -187,3 +187,18 @@ server that lost the directory in a restart; `ContactTest` now has that case.
 | A metered server's audits | No: the script passed through a recheck | A second case in `MeteredMemberTest` |
 | A metered server's rechecks of parent candidates | No | Still not. `BridgeFinder` rechecks the same members, which I think is why |
 | A join's return to a source that has become reachable | It had no script; the existing one covers a source that refused | A case in `HostileJoinSourceTest` |
+
+## 120,000 fresh seeds at d1e4872
+
+Before it, 85,000 fresh seeds on the commits in between had two failures, 235982 and 255964 above. A copy with hostile servers in every run of three or more servers had one in 12,000: a
+member shows a removed server no heads, so `SmallGapCheck` found nothing to fetch. Empty heads now cause a graft, which took the two slow cases of `FilledLinkTest`'s kick from 31.9 and 49.8 s to 17.9 and 17.2 s.
+
+At d1e4872, 119,997 passed. Among the passing seeds the slowest convergence took 58.0 s, so the margin beside hostile servers is thin.
+
+| Seed | Trace |
+|---|---|
+| 521135 | Only a leave's offers are resumed after a restart, not a join's |
+| 541471 | About 9,200 forks. Over 2.5 MB of packs were started in one direction of a 256 kbit/s link, where one copy is about 0.6 MB: a copy for each side of a remaining cut, and more for a hostile server that its neighbors had throttled |
+| 558893 | About 10,000 forks. A trickling server sent them back across the link to three servers and fetched them once, and the lagging honest server took overlapping parts from three honest sources |
+
+The last two are open. A small gap can be measured and fetched at once, but these are large, and nothing limits how much of a shared link a member may use.
