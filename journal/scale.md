@@ -5,7 +5,7 @@ between two of them, so a difference is not the gain of one change. [performance
 
 ## Two measured commits
 
-Between them lie a leaner import ([cold-ingest.md](cold-ingest.md)), stream credit ([congestion.md](congestion.md)), the poll interval ([batching.md](batching.md)) and
+Between them lie a leaner import ([cold-ingest.md](cold-ingest.md)), stream credit ([flow-control.md](flow-control.md)), the poll interval ([batching.md](batching.md)) and
 faster reconnection ([reconnection.md](reconnection.md)). The two series ran on different machines and did not alternate, and those gains were not separated at this size.
 
 | Figure | `84a018f` | `d1e4872` |
@@ -15,7 +15,7 @@ faster reconnection ([reconnection.md](reconnection.md)). The two series ran on 
 | Its median server's CPU, s | 3.9–4.0 | 2.4–2.5 |
 | Its clients have the gap, s | 6.6–7.4 | 7.3–7.4 |
 | Its confirm p99 in the heal, ms | 202–270 | 124–135 |
-| Its delivery p50 and p99 in the heal, s | 0.4–0.5; 3.0–4.4 | **1.2–1.6; 4.5–4.9** |
+| Its delivery p50 and p99 in the heal, s | 0.5; 3.0–4.4 | **1.2–1.7; 4.5–4.9** |
 | `heal-150-no-sites`, s | 5.4, 5.7, 6.0 | 4.2, 3.5, 3.8 |
 | `heal-satellite`, s; the older runs had 12 servers on 8 cores | 22.7, 22.4, 20.2 | 16.6, 15.2, 15.6 |
 | `federation-50`, `-100`, `-200`, s; the older runs had up to 34% steal | 7.3, 11.1, 10.0 | 2.9, 4.1, 6.6 |
@@ -44,7 +44,7 @@ gaps of `heal-pair` were not repeated on these machines, for lack of machine tim
 | 150 servers, satellite, no site labels | About two copies crossed the cut in three runs, faster than the link allows | The measurement was wrong: see [below](#measuring-at-this-size). With sides that match the shaper, 14.5 s and 0.75 of the permitted bytes |
 | 150 servers, satellite | 20.2 to 22.7 s with 12 servers on 8 cores | 15.2 to 16.6 s with a core each. The layout and the commit both changed |
 | 50 to 400 servers, a cut between sites | Delivery p99 in the split's first 5 s is 2.7 to 7.9 s in `federation` and its smaller variants, and 29 ms in `heal-150` | **Open**, and not diagnosed. They have eight sites, so a path within a side may cross the cut |
-| 1,000 servers, two a core | **No heal in 300 s.** See below | The feedback between grafts is gone. The lack of CPU is **open** |
+| 1,000 servers, two a core | **No heal in 300 s.** See below | Imports no longer collapse. The lack of CPU is **open** |
 
 Runs during the work, not listed above: `heal-150` 7.3 and 7.7 s (the first with a profiler), `heal-radio` 55.8 s, `eight-sites` with 112 servers
 10.6, 17.7 and 17.9 s, and `power-loss` with 49 servers 8.0 s. With the link emulator on 32 cores, `heal-radio` took 45.8, 47.4 and 48.9 s at `cc04e5b`, and `heal-satellite-no-sites` 26.0 s at `fd7457d`.
@@ -93,7 +93,7 @@ alone. So the gap got roughly 53 CPU-seconds, 26 µs an event, and a sixth of a 
 A heal in 60 s needs 33,000 events a second, which at `heal-150`'s 12 µs is 40% of a core. That is nearly all that a server has here, so live events would have to become almost free, or wait.
 I had expected the poll interval to halve their cost on a starved core. Before the cut an event cost 422 µs, against 444 in the first run.
 
-6.5 GB crossed the cut, 3.6 times the permitted bytes. The run does not tell the gap's copies from the 3,000,000 live events of those 300 s. No profile was taken.
+6.5 GB crossed the cut, 3.6 times the permitted bytes. The run does not tell the gap's copies from the 3,000,000 live events of those 300 s. No profile was taken, and grafts were not counted. Only the first run had debug logging.
 
 ## Measuring at this size
 
