@@ -135,3 +135,58 @@ none was missing or repeated, in `/messages` or `/sync`.
 - No run had more than 40 servers. At 1,000, `headroom` did not heal (journal/scale.md).
 - No real server was behind NAT. Of the simulator's seeds 1 to 100,000 at e86720f, three failed: 3540 (an event sent to a server that may
   not read it), 92832 (P4) and 99948 (a join without an answer).
+
+# The third audit
+
+It followed a day of speed work: text blocks, stream credit, paced polls and standby parents. The auditor wrote none of that code, read its
+changes, and fixed the faults below. The machine was shared, so times are single runs and rough.
+
+## Method
+
+Nine new scenarios aim at those changes. `interrupted-imports`, `saturated-power-losses`, `hostile-imports` and `large-room` cut the power during imports
+and at 2,500 sends a second. `copy-generations` passes one history through wiped servers until no origin has its own copy. `credit-stalls`,
+`standby-parents` and `long-round-trip` disturb long links, and `many-parents` splits 36 servers 36 ways. `interop/test_storage.py` adds what the runner
+cannot do: backup, restore, `verify`, late joiners, and a ban in the middle of a gap.
+
+## Findings
+
+| | Promise | Found by | Fault | State |
+|---|---|---|---|---|
+| 1 | P3 | The training run of `./weft build` | A user's first long poll was never answered: a difference from `Long.MIN_VALUE` overflowed | Fixed in 36c4607, within ten minutes of its commit |
+| 2 | P4 | Reading `Dialer`, then a test | Without TCP timestamps a repeated SYN leaves no round-trip sample. Beyond 1.5 s, long dials were dropped for their window and short ones timed out. A simulated pair did not heal in 60 s | Fixed in 9487532 |
+| 3 | Versions | Reading | `Subscribe` gained a field, and the ALPN name stayed `weft/1` | It is `weft/2`. No mixed pair was run |
+| 4 | Docs | Reading | The operations page promised a conversion of old data directories, which are refused | Corrected |
+
+With `net.ipv4.tcp_timestamps=0`, `long-round-trip` took 40.7 and 15.6 s before the second fix and 29.8 and 12.1 s after it; with timestamps, 12.1 and 10.4 s.
+I did not trace the rest of that difference. Seed dials still record a missing sample as 0.
+
+The new scenarios found nothing. Two guesses were wrong: a legacy zstd frame does not evade the limit on blocks, because the library refuses it,
+and state changes at the source do not starve a join (1.6 and 2.1 s for 9,600 events).
+
+## The last runs
+
+Each pass ran the 33 audit scenarios, `hostile`, `faults` and 8 random ones, six at a time. `interop/` passed at d1e4872 with the seed 9601.
+
+| Commit | Added to each seed | Random seeds | Confirmed sends | Deliveries | Highest memory | Result |
+|---|---|---|---|---|---|---|
+| d1e4872 | 23,000 | 9501 to 9508 | 1,062,460 | 11,779,802 | 247 MiB | No violation |
+| 5deeee2 | 37,000 | 9701 to 9708 | 1,156,633 | 12,534,949 | 252 MiB | The last two rows of the next table |
+
+Three runs missed a bound on an overloaded machine. In each, most of the time went into a `start` step after a wipe, in which the runner recreates
+accounts one by one. No check but those named failed.
+
+| Run | Load average | Miss | Repeated with less load |
+|---|---|---|---|
+| `many-rooms` + 11,000, at 298ffcc | 105 to 150, with four scenarios on six cores | P4: 154.6 s, of which that step took 140 | 20.0 s, with the same seed and commit |
+| Random 9708 + 37,000 | 220 to 350 | P3: 4,376 `send_failed`; the ten listed had no response in 60 s. A server had a tenth of a core | No |
+| `single-bridge` + 37,000 | The same | 97.5 s, of which that step took 96. The runner does not judge an await that ends at its first poll | No |
+
+At d6c2fd8, `interop/durability.py` ran on five separate machines of one core. It saw 18 power losses under load: three in a heal, and twice all five
+at once, after which the servers were cut off from each other and each had to hold what it had confirmed or shown. One more followed in the last heal.
+Of over 245,000 messages none was missing or repeated, all histories were equal, and `weft verify` passed on every disk.
+
+## Not shown by this audit
+
+- The scenarios did not run at d6c2fd8, which resumes the offers of a join after a restart.
+- P3's "normal speed" and P7 are still measured and not judged. No run had more than 40 servers, and no scenario has a server behind NAT.
+- By arithmetic, a reader who alternates among more than about 40 text blocks exceeds the page cache, and decompresses a block for each event. That was not measured.
