@@ -16,3 +16,27 @@ Each is one run at full size. [docs/performance.md](../docs/performance.md) has 
 
 Two costs dominate: a signature check on every event, and 75 copies of each side's gap over the healed link. At 10 Mbit/s those
 3.7 GB would take 25 minutes each way, so the slow-link scenarios cannot finish within their timeout on this version.
+
+## Comparing it with a later version
+
+`scripts/measure-heal.sh` runs one shortened scenario with the present runner and the servers of any checkout. The baseline's own
+runner lacks `--concurrent-fills` and several report fields, so using it would have changed the measurement along with the servers.
+The runs below alternated on an idle 32-core machine, with both sides filling at once at 2,500 events a second and waits of 15 s.
+
+| Scenario | Commit | Its heal, s | Baseline | Baseline's bytes over the cut | Host CPU, later version and baseline |
+|---|---|---|---|---|---|
+| `heal-radio` | `706dcaa` | 47.0, 46.6, 48.7 | 0 of 150 servers in 110 s, twice | 54.6 MB | 48–57%, 41–45% |
+| `heal-satellite-no-sites` | `298ffcc` | 18.2, 17.2, 17.3 | 0 of 150 servers in 75 s, three times | 182–185 MB | 83–84%, 80–84% |
+
+The baseline keeps the link full, and its small rooms do not converge within the timeout either. The later version sends 20 MB.
+In `lone-camp`, on two cores of a busy machine and with fills at 1,000 a second, `706dcaa` took 28.0, 28.7 and 25.1 s from the last contact
+and sent 1.7 to 1.8 MB. The baseline sent 7.2 and 7.8 MB, and none of its 30 servers converged in 130 s.
+
+What went wrong:
+
+- **The baseline cannot set up over the radio link.** In three of three runs a join failed after all retries. `BYPASS_LINKS_IN_SETUP`
+  therefore applies the link only from the first step on. Only the baseline ran with it. In the three runs that alternated with those
+  failures, `cc04e5b` healed in 45.8, 47.4 and 48.9 s, with fills at 2,000 a second and waits of 20 s.
+- **The baseline cannot sustain the fill rate on 32 cores.** Its fills took 191 to 303 s, against 82 to 93 s, so a run takes 7 to 9
+  minutes. The estimate was 5, and a limit of 480 s a run ended the first run of `heal-radio` before it had a report.
+- **One baseline run of `lone-camp` failed in the fill**, when a server did not confirm a message. Set-up alone had taken 270 s on those two cores.
