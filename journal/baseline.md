@@ -40,3 +40,6 @@ What went wrong:
 - **The baseline cannot sustain the fill rate on 32 cores.** Its fills took 191 to 303 s, against 82 to 93 s, so a run takes 7 to 9
   minutes. The estimate was 5, and a limit of 480 s a run ended the first run of `heal-radio` before it had a report.
 - **One baseline run of `lone-camp` failed in the fill**, when a server did not confirm a message. Set-up alone had taken 270 s on those two cores.
+- **`heal-150-no-sites` has one baseline run on 32 cores, not three.** Audit scenarios overlapped its set-up and fill, and it took 18 minutes. Its heal had the machine
+  to itself for all but its first seconds: 9 of 150 servers converged in 200 s, with 4.3 GB over the cut. Three runs of `31491c7` then took 21.5, 13.7 and 14.9 s, with 22 to 25 MB.
+  I do not know why the first of them used 45% more CPU.
