@@ -107,7 +107,7 @@ public final class Node implements Protocol, RoomGateway {
         peers.publishDescriptor();
         directorySweep = new DirectorySweep(context, peers, replicator);
         new MemberAudit(context, peers, replicator).scheduleAudit();
-        replicator.getReplicas().forEach(handOvers::resumeHandOver);
+        replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
     }
 
     public RoomRegistry getRooms() {

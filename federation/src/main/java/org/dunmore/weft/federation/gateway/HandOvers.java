@@ -41,9 +41,6 @@ public final class HandOvers {
     /** After a join's first receipt, the tree has this long to deliver it, so that further offers rarely cause a fetch. */
     private static final long JOIN_SPREAD_MILLIS = 10_000;
 
-    /** Stored in place of a digest while a join lacks receipts. */
-    private static final byte[] PENDING_JOIN_VALUE = {0};
-
     /** The offers on one connection. */
     private static final class Exchange {
         final Backoff backoff = new Backoff(100, 30_000);
@@ -70,6 +67,10 @@ public final class HandOvers {
             joined = replica.isJoined();
         }
 
+        byte[] getKey() {
+            return Table.HANDED_OVER_ROOMS.createKey(replica.getRoom().getNumber());
+        }
+
         byte[] computeDigest() {
             return Sha256.hash(
                     new ByteWriter().writeList(eventIds, EventId::write).toByteArray());
@@ -87,23 +88,13 @@ public final class HandOvers {
         alarm = new Alarm(context.scheduler(), this::advanceTasks);
     }
 
-    /** Continues after a start whatever was not finished. */
-    public void resumeHandOver(RoomReplica replica) {
-        if (!replica.isJoined() || Arrays.equals(context.store().get(createKey(replica)), PENDING_JOIN_VALUE)) {
-            startHandOver(replica);
-        }
-    }
-
     /** Starts offering, unless the members are known to hold this server's last events. */
     public void startHandOver(RoomReplica replica) {
         Room room = replica.getRoom();
         Task task = new Task(replica, findOwnEnds(room), context.scheduler().getNow());
         tasks.remove(room.getId());
-        if (!task.eventIds.isEmpty() && !Arrays.equals(context.store().get(createKey(replica)), task.computeDigest())) {
+        if (!task.eventIds.isEmpty() && !Arrays.equals(context.store().get(task.getKey()), task.computeDigest())) {
             tasks.put(room.getId(), task);
-            if (task.joined) {
-                context.store().put(createKey(replica), PENDING_JOIN_VALUE);
-            }
             context.scheduler().runAfterSync(() -> {
                 task.durable = true;
                 alarm.wakeNow();
@@ -151,10 +142,8 @@ public final class HandOvers {
             }
             if (members.isEmpty() || task.holders.size() >= REQUIRED_HOLDER_COUNT) {
                 tasks.remove(task.replica.getRoom().getId());
-                if (task.joined) {
-                    context.store().delete(createKey(task.replica));
-                } else {
-                    context.store().put(createKey(task.replica), task.computeDigest());
+                if (!task.joined) {
+                    context.store().put(task.getKey(), task.computeDigest());
                 }
             } else if (now < task.startMillis) {
                 alarm.wakeAt(task.startMillis);
@@ -199,10 +188,6 @@ public final class HandOvers {
                         connection.sendMessage(new Offer(task.replica.getRoom().getId(), id)));
             }
         });
-    }
-
-    private static byte[] createKey(RoomReplica replica) {
-        return Table.HANDED_OVER_ROOMS.createKey(replica.getRoom().getNumber());
     }
 
     /** Returns the ends of this server's chains, under any of its keys, that may not be in the past of one another. */
