@@ -187,6 +187,6 @@ Of over 245,000 messages none was missing or repeated, all histories were equal,
 
 ## Not shown by this audit
 
-- The scenarios did not run at d6c2fd8, which resumes the offers of a join after a restart.
+- The power losses on separate machines ran only at d6c2fd8. That commit was reverted, so the product code is that of 5deeee2, which differs in resuming the offers of a join.
 - P3's "normal speed" and P7 are still measured and not judged. No run had more than 40 servers, and no scenario has a server behind NAT.
 - By arithmetic, a reader who alternates among more than about 40 text blocks exceeds the page cache, and decompresses a block for each event. That was not measured.

@@ -197,7 +197,7 @@ At d1e4872, 119,997 passed. Among the passing seeds the slowest convergence took
 
 | Seed | Trace |
 |---|---|
-| 521135 | Only a leave's offers are resumed after a restart, not a join's. Fixed in d6c2fd8 |
+| 521135 | Only a leave's offers are resumed after a restart, not a join's. d6c2fd8 fixed that, and was reverted: four scripted tests then failed, among them `narrowband-12` at 119.8 s against 107.6, and a kick that did not reach its target in 60 s. They are not traced, and may be faults that the change only exposed |
 | 541471 | About 9,200 forks. Over 2.5 MB of packs were started in one direction of a 256 kbit/s link, where one copy is about 0.6 MB: a copy for each side of a remaining cut, and more for a hostile server that its neighbors had throttled |
 | 558893 | About 10,000 forks. A trickling server sent them back across the link to three servers and fetched them once, and the lagging honest server took overlapping parts from three honest sources |
 
