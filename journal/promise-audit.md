@@ -181,6 +181,8 @@ accounts one by one. No check but those named failed.
 | Random 9708 + 37,000 | 220 to 350 | P3: 4,376 `send_failed`; the ten listed had no response in 60 s. A server had a tenth of a core | No |
 | `single-bridge` + 37,000 | The same | 97.5 s, of which that step took 96. The runner does not judge an await that ends at its first poll | No |
 
+The two misses that had not been repeated were then run at 5deeee2 with the same seeds, at a load of about 25. Neither had a violation, and the longest await of `single-bridge` took 30.4 s.
+
 At d6c2fd8, `interop/durability.py` ran on five separate machines of one core. It saw 18 power losses under load: three in a heal, and twice all five
 at once, after which the servers were cut off from each other and each had to hold what it had confirmed or shown. One more followed in the last heal.
 Of over 245,000 messages none was missing or repeated, all histories were equal, and `weft verify` passed on every disk.
