@@ -26,9 +26,11 @@ The runs below alternated on an idle 32-core machine, with both sides filling at
 | Scenario | Commit | Its heal, s | Baseline | Baseline's bytes over the cut | Host CPU, later version and baseline |
 |---|---|---|---|---|---|
 | `heal-radio` | `706dcaa` | 47.0, 46.6, 48.7 | 0 of 150 servers in 110 s, twice | 54.6 MB | 48–57%, 41–45% |
+| `heal-pair` (8,000 a second, pinned) | `d1e4872` | 1.1, 1.2, 1.1 | 28.4, 28.9, 31.1 s | 41–43 MB | 6%, 4% |
+| `heal-150` | `d1e4872` | 11.7, 11.8, 10.8 | 124, 110 and 135 of 150 servers in 240 s | 3.8–4.1 GB | 95–96%, 100% |
 | `heal-satellite-no-sites` | `298ffcc` | 18.2, 17.2, 17.3 | 0 of 150 servers in 75 s, three times | 182–185 MB | 83–84%, 80–84% |
 
-The baseline keeps the link full, and its small rooms do not converge within the timeout either. The later version sends 20 MB.
+Over a slow link the baseline keeps the link full, and its small rooms do not converge within the timeout either. The later version sends 20 MB.
 In `lone-camp`, on two cores of a busy machine and with fills at 1,000 a second, `706dcaa` took 28.0, 28.7 and 25.1 s from the last contact
 and sent 1.7 to 1.8 MB. The baseline sent 7.2 and 7.8 MB, and none of its 30 servers converged in 130 s.
 
