@@ -44,8 +44,8 @@ final class GapProgress {
     }
 
     /** Records a stored pack. A large one that is mostly new shows that a claimed gap exists. */
-    void recordImport(int byteCount, int eventCount, int newCount) {
-        if (byteCount >= TransferMeter.MIN_BULK_PACK_BYTES && 2 * newCount >= eventCount) {
+    void recordImport(int byteCount, boolean useful) {
+        if (byteCount >= TransferMeter.MIN_BULK_PACK_BYTES && useful) {
             lastGapPackMillis = replica.getNow();
         }
     }

@@ -87,7 +87,7 @@ final class RoomImporter {
         LogRange range = replica.getSendLimit().commitImport(packImport);
         int eventCount = PackCodec.readEventCount(bytes);
         link.recordImport(range, eventCount, packImport);
-        replica.getProgress().recordImport(bytes.length, eventCount, packImport.getNewCount());
+        replica.getProgress().recordImport(bytes.length, link.getBudget().wasLastPackUseful());
 
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -214,17 +215,22 @@ public final class Subscription {
     private void handleOvertaken() {
         duplicateScore = 0;
         replica.getLoadBudgets().recordOvertakenStream(replica.getNow());
-        Subscription redundant = replica.getLinks().stream()
-                .map(RoomLink::getSubscription)
-                .filter(other -> !grafted && replica.getBacklogCount(null) == 0 && other.isLiveGraft())
-                .findFirst()
-                .orElse(this);
+        Subscription redundant = grafted || replica.getBacklogCount(null) > 0
+                ? this
+                : findLiveGraft().orElse(this);
         LOG.debug(
                 "Restarting the stream of {} from {}: another source has the same events",
                 roomId,
                 redundant.peer.getName());
         redundant.lastOvertakenMillis = replica.getNow();
         redundant.restartStream();
+    }
+
+    private Optional<Subscription> findLiveGraft() {
+        return replica.getLinks().stream()
+                .map(RoomLink::getSubscription)
+                .filter(Subscription::isLiveGraft)
+                .findFirst();
     }
 
     private boolean isLiveGraft() {
