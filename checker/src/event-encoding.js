@@ -70,7 +70,8 @@ class FieldReader {
 /** Throws unless `bytes` is exactly one canonical encoding. @param {Buffer} bytes */
 export function decodeEvent(bytes) {
   const reader = new FieldReader(bytes);
-  if (reader.readByte() !== 1) throw createError(`version is ${bytes[0]}, expected 1`);
+  const format = reader.readByte();
+  if (format !== 1 && format !== 2) throw createError(`format is ${format}, expected 1 or 2`);
   const roomId = reader.readId();
   const originKey = reader.readId();
   const sequence = reader.readVarint("sequence", MAX_SEQUENCE);
@@ -93,5 +94,5 @@ export function decodeEvent(bytes) {
   const timestamp = reader.readTimestamp();
   const contentHash = reader.readId();
   if (reader.offset < bytes.length) throw createError(`${bytes.length - reader.offset} trailing bytes`);
-  return { roomId, originKey, sequence, previous, parents, sender, type, stateKey, timestamp, contentHash };
+  return { format, roomId, originKey, sequence, previous, parents, sender, type, stateKey, timestamp, contentHash };
 }

@@ -77,7 +77,7 @@ testCorruption("a later demotion soft-fails an event", "verdict", /expected acce
   getLine(topic).verdict = "rejected";
 });
 
-testMalformedEvent("version 2", "event_encoding", /version is 2/, () => ({ alterEncoding: replaceBytes(0, 1, [2]) }));
+testMalformedEvent("format 3", "event_encoding", /format is 3/, () => ({ alterEncoding: replaceBytes(0, 1, [3]) }));
 testMalformedEvent("a padded varint", "event_encoding", /shortest/, () => ({
   alterEncoding: replaceBytes(65, 1, [0x83, 0]),
 }));

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
 /**
  * An event as it is hashed and exchanged. {@link EventCodec} creates instances and computes {@code id}.
  *
+ * @param format {@link #LEGACY_FORMAT} or {@link #CURRENT_FORMAT}
  * @param roomReference the ID of the room's create event; {@link EventId#ZERO} in the create event itself
  * @param sequence the 1-based index in the origin's chain
  * @param previous the origin's previous event in the room; {@link EventId#ZERO} if {@code sequence} is 1
@@ -16,6 +17,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
  */
 public record Event(
         EventId id,
+        int format,
         EventId roomReference,
         ServerKey origin,
         int sequence,
@@ -23,6 +25,12 @@ public record Event(
         EventId[] parents,
         long timestamp,
         EventBody body) {
+    /** An event of this format, with only such ancestors, is authorized under unamended state resolution v2.1. */
+    public static final int LEGACY_FORMAT = 1;
+
+    /** The format of every event that this release writes. */
+    public static final int CURRENT_FORMAT = 2;
+
     public static final int MAX_PARENTS = 64;
     public static final long MAX_TIMESTAMP = (1L << 53) - 1;
 

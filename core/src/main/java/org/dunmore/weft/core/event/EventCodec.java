@@ -12,8 +12,6 @@ import org.dunmore.weft.core.crypto.Sha256;
 
 /** The canonical encoding of events and its well-formedness rules (docs/protocol.md). Not thread-safe. */
 public final class EventCodec {
-    public static final int FORMAT_VERSION = 1;
-
     private static final byte[] SIGNATURE_CONTEXT = "weft event v1\0".getBytes(UTF_8);
     private static final byte[] DEFAULT_TYPE = EventTypes.MESSAGE.getBytes(UTF_8);
     private static final String PREVIOUS_RULE = "previous must be absent exactly at sequence 1";
@@ -30,11 +28,7 @@ public final class EventCodec {
                 .toByteArray();
     }
 
-    /**
-     * Creates an event and computes its ID. Sorts {@code parents} in place.
-     *
-     * @throws MalformedDataException if a field breaks a rule that needs no other event to check
-     */
+    /** Creates an event of {@link Event#CURRENT_FORMAT}. */
     public Event createEvent(
             EventId roomReference,
             ServerKey origin,
@@ -43,9 +37,26 @@ public final class EventCodec {
             EventId[] parents,
             long timestamp,
             EventBody body) {
+        return createEvent(Event.CURRENT_FORMAT, roomReference, origin, sequence, previous, parents, timestamp, body);
+    }
+
+    /**
+     * Creates an event and computes its ID. Sorts {@code parents} in place.
+     *
+     * @throws MalformedDataException if a field breaks a rule that needs no other event to check
+     */
+    public Event createEvent(
+            int format,
+            EventId roomReference,
+            ServerKey origin,
+            int sequence,
+            EventId previous,
+            EventId[] parents,
+            long timestamp,
+            EventBody body) {
         Arrays.sort(parents);
-        writeEvent(roomReference, origin, sequence, previous, parents, timestamp, body);
-        return new Event(hashScratch(), roomReference, origin, sequence, previous, parents, timestamp, body);
+        writeEvent(format, roomReference, origin, sequence, previous, parents, timestamp, body);
+        return new Event(hashScratch(), format, roomReference, origin, sequence, previous, parents, timestamp, body);
     }
 
     /**
@@ -55,6 +66,7 @@ public final class EventCodec {
      *     {@code previous}
      */
     public EventId computeId(
+            int format,
             EventId roomReference,
             ServerKey origin,
             int sequence,
@@ -62,12 +74,13 @@ public final class EventCodec {
             int[] references,
             long timestamp,
             PackedBody body) {
-        writeFields(roomReference, origin, sequence, ids, references, timestamp, body);
+        writeFields(format, roomReference, origin, sequence, ids, references, timestamp, body);
         return hashScratch();
     }
 
     public byte[] encode(Event event) {
         writeEvent(
+                event.format(),
                 event.roomReference(),
                 event.origin(),
                 event.sequence(),
@@ -81,7 +94,9 @@ public final class EventCodec {
     /** Decodes a canonical encoding, and checks {@code content} against its content hash. */
     public Event decode(byte[] encoded, byte[] content) {
         ByteReader reader = new ByteReader(encoded);
-        requireRule(reader.readByte() == FORMAT_VERSION, "unsupported event format version");
+        int format = reader.readByte();
+        requireRule(
+                format == Event.LEGACY_FORMAT || format == Event.CURRENT_FORMAT, "unsupported event format version");
         EventId roomReference = EventId.read(reader);
         ServerKey origin = ServerKey.read(reader);
         int sequence = reader.readVarint();
@@ -92,6 +107,7 @@ public final class EventCodec {
         String type = reader.readString(Identifiers.MAX_BYTES, "type length");
         String stateKey = reader.readBoolean() ? reader.readString(Identifiers.MAX_BYTES, "state key length") : null;
         Event event = createEvent(
+                format,
                 roomReference,
                 origin,
                 sequence,
@@ -108,6 +124,7 @@ public final class EventCodec {
     }
 
     private void writeEvent(
+            int format,
             EventId roomReference,
             ServerKey origin,
             int sequence,
@@ -120,11 +137,12 @@ public final class EventCodec {
         ids[parents.length] = previous;
         int[] references = new int[sequence > 1 ? ids.length : parents.length];
         Arrays.setAll(references, index -> references.length - 1 - index);
-        writeFields(roomReference, origin, sequence, ids, references, timestamp, PackedBody.fromBody(body));
+        writeFields(format, roomReference, origin, sequence, ids, references, timestamp, PackedBody.fromBody(body));
     }
 
     /** Validates an event, and leaves its encoding in {@link #scratch}. */
     private void writeFields(
+            int format,
             EventId roomReference,
             ServerKey origin,
             int sequence,
@@ -147,7 +165,7 @@ public final class EventCodec {
         Sha256.hashInto(contentHash, scratch.getBuffer(), 0, scratch.size());
 
         scratch.clear();
-        scratch.writeByte(FORMAT_VERSION);
+        scratch.writeByte(format);
         roomReference.write(scratch);
         origin.write(scratch);
         scratch.writeVarint(sequence);

@@ -42,15 +42,18 @@ public record Pack(
     /**
      * One event.
      *
+     * @param format see {@link Event#format()}
      * @param references all cited events; if {@code sequence} is above 1, the first is {@code previous}
      */
     public record Entry(
+            int format,
             ServerKey origin,
             int sequence,
             int[] references,
             long timestamp,
             PackedBody packedBody,
             byte @Nullable [] signature) {
+        /** Creates an entry of {@link Event#CURRENT_FORMAT}. */
         public Entry(
                 ServerKey origin,
                 int sequence,
@@ -58,7 +61,7 @@ public record Pack(
                 long timestamp,
                 EventBody body,
                 byte @Nullable [] signature) {
-            this(origin, sequence, references, timestamp, PackedBody.fromBody(body), signature);
+            this(Event.CURRENT_FORMAT, origin, sequence, references, timestamp, PackedBody.fromBody(body), signature);
         }
 
         public int getWeight() {
@@ -121,11 +124,12 @@ public record Pack(
                     .toArray();
             references.put(event.id(), externalIds.size() + entries.size());
             entries.add(new Entry(
+                    event.format(),
                     event.origin(),
                     event.sequence(),
                     cited,
                     event.timestamp(),
-                    event.body(),
+                    PackedBody.fromBody(event.body()),
                     signatures.get(event.id())));
         }
         return new Pack(externalIds, entries, certificates);

@@ -182,6 +182,7 @@ public final class PackBuilder {
                 certificates.put(certificate.key(), certificate.encoded());
             }
             entries.add(new Pack.Entry(
+                    event.getFormat(),
                     certificate.key(),
                     event.getSequence(),
                     references,

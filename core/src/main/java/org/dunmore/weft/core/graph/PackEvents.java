@@ -195,6 +195,7 @@ final class PackEvents {
         author.origin.lastSequence = entry.sequence();
         EventId createEventId = room.getId().createEventId();
         EventId id = codec.computeId(
+                entry.format(),
                 references.length == 0 ? EventId.ZERO : createEventId,
                 entry.origin(),
                 entry.sequence(),

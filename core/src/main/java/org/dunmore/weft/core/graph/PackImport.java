@@ -198,7 +198,8 @@ public final class PackImport {
         if (body.isState()) {
             EventId[] cited = new EventId[entry.references().length];
             Arrays.setAll(cited, i -> events.ids[entry.references()[i]]);
-            Event event = room.createEvent(entry.origin(), entry.sequence(), cited, entry.timestamp(), body.toBody());
+            Event event = room.createEvent(
+                    entry.format(), entry.origin(), entry.sequence(), cited, entry.timestamp(), body.toBody());
             accepted = room.getStateGraph().findViolation(frontierBefore, event) == null;
             if (accepted) {
                 frontierAfter = room.getStateGraph().addStateEvent(frontierBefore, event, position);

@@ -133,13 +133,15 @@ public final class Room {
                 .mapToObj(position -> getEvent(position).getId())
                 .toArray(EventId[]::new);
         ServerKey origin = getOrigin(event).getCertificate().key();
-        return createEvent(origin, event.getSequence(), cited, event.getTimestamp(), event.getBody());
+        return createEvent(
+                event.getFormat(), origin, event.getSequence(), cited, event.getTimestamp(), event.getBody());
     }
 
     /** Creates an event of this room. If {@code sequence} is above 1, the first of {@code cited} is {@code previous}. */
-    Event createEvent(ServerKey origin, int sequence, EventId[] cited, long timestamp, EventBody body) {
+    Event createEvent(int format, ServerKey origin, int sequence, EventId[] cited, long timestamp, EventBody body) {
         int firstParent = sequence > 1 ? 1 : 0;
         return registry.codec.createEvent(
+                format,
                 cited.length == 0 ? EventId.ZERO : id.createEventId(),
                 origin,
                 sequence,

@@ -229,7 +229,8 @@ public final class RoomRegistry {
                         ? ownBranch.headId
                         : room.getEvent(parentPositions[i]).getId());
         int sequence = ownBranch == null ? 1 : ownBranch.headSequence + 1;
-        return room.createEvent(identity.certificate().key(), sequence, cited, selectTimestamp(room, body), body);
+        return room.createEvent(
+                Event.CURRENT_FORMAT, identity.certificate().key(), sequence, cited, selectTimestamp(room, body), body);
     }
 
     /** Resolution orders state events by timestamp, so one must be later than the event that it replaces. */

@@ -72,7 +72,8 @@ final class RowWriter {
         if (stateKey != null) {
             row.writeString(stateKey);
         }
-        row.writeByte(body.form().getNumber()).writeVarint(body.textLength());
+        int formatFlag = entry.format() == Event.CURRENT_FORMAT ? StoredEvent.CURRENT_FORMAT : 0;
+        row.writeByte(body.form().getNumber() | formatFlag).writeVarint(body.textLength());
         if (textInBlock) {
             row.writeVarint(newRow.blockPosition()).writeVarint(body.textOffset());
         } else if (!longText) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.ContentForm;
+import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -20,6 +21,9 @@ public final class StoredEvent {
     static final int LONG_TEXT = 32;
     static final int MESSAGE_TYPE = 64;
     static final int TEXT_IN_BLOCK = 128;
+
+    /** A bit of the byte that holds the content form. Without it the event has {@link Event#LEGACY_FORMAT}. */
+    static final int CURRENT_FORMAT = 128;
 
     // Offsets of the fixed-size fields. RowWriter defines the whole layout.
     static final int ID_OFFSET = 1;
@@ -109,6 +113,16 @@ public final class StoredEvent {
         return readSender(skipToBody());
     }
 
+    /** Returns {@link Event#format()}. */
+    public int getFormat() {
+        ByteReader reader = skipToBody();
+        int stringCount = (reader.readVarint() == 0 ? 1 : 0) + (hasFlag(MESSAGE_TYPE) ? 0 : 1) + (isState() ? 1 : 0);
+        for (; stringCount > 0; stringCount--) {
+            reader.skip(reader.readVarint());
+        }
+        return (reader.readByte() & CURRENT_FORMAT) != 0 ? Event.CURRENT_FORMAT : Event.LEGACY_FORMAT;
+    }
+
     public EventBody getBody() {
         return getPackedBody().toBody();
     }
@@ -118,7 +132,7 @@ public final class StoredEvent {
         Sender sender = new Sender(readSender(reader));
         String type = hasFlag(MESSAGE_TYPE) ? EventTypes.MESSAGE : reader.readTrustedString();
         String stateKey = isState() ? reader.readTrustedString() : null;
-        ContentForm form = ContentForm.fromNumber(reader.readByte());
+        ContentForm form = ContentForm.fromNumber(reader.readByte() & ~CURRENT_FORMAT);
         int textLength = reader.readVarint();
         byte[] buffer = data;
         int textOffset = reader.getOffset();

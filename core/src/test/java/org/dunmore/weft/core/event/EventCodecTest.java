@@ -18,6 +18,7 @@ class EventCodecTest {
 
     private final EventCodec codec = new EventCodec();
     private final Event event = codec.createEvent(
+            Event.LEGACY_FORMAT,
             new EventId(0, 0, 0, 1),
             new ServerKey(new byte[32]),
             300,

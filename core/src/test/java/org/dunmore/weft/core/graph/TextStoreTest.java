@@ -96,6 +96,7 @@ class TextStoreTest {
                     body.textLength());
             body.writeText(texts);
             entries.add(new Pack.Entry(
+                    entry.format(),
                     entry.origin(),
                     entry.sequence(),
                     entry.references(),

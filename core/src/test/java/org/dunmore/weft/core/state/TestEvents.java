@@ -26,6 +26,15 @@ final class TestEvents {
 
     static Event createEvent(long idWord, boolean isRoot, long timestamp, EventBody body) {
         EventId room = isRoot ? EventId.ZERO : ROOM_REFERENCE;
-        return new Event(new EventId(idWord, 0, 0, 1), room, ORIGIN, 1, EventId.ZERO, new EventId[0], timestamp, body);
+        return new Event(
+                new EventId(idWord, 0, 0, 1),
+                Event.CURRENT_FORMAT,
+                room,
+                ORIGIN,
+                1,
+                EventId.ZERO,
+                new EventId[0],
+                timestamp,
+                body);
     }
 }

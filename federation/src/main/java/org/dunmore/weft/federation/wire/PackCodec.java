@@ -37,6 +37,7 @@ public final class PackCodec {
     private static final int HAS_STATE_KEY = 8;
     private static final int HAS_SIGNATURE = 16;
     private static final int HAS_SEQUENCE = 32;
+    private static final int CURRENT_FORMAT = 64;
 
     // Columns. Each is one block, so that zstd fits its entropy tables to one kind of value.
     private static final int BINARY = 0;
@@ -153,7 +154,7 @@ public final class PackCodec {
                 flags |= HAS_SIGNATURE;
                 columns[BINARY].writeBytes(signature);
             }
-            columns[FLAGS].writeByte(flags);
+            columns[FLAGS].writeByte(flags | (entry.format() == Event.CURRENT_FORMAT ? CURRENT_FORMAT : 0));
             columns[TIMESTAMPS].writeSignedVarint(entry.timestamp() - lastTimestamp);
             lastTimestamp = entry.timestamp();
         }
@@ -256,7 +257,7 @@ public final class PackCodec {
         }
 
         private Pack.Entry decodeEntry(int reference) {
-            int flags = columns[FLAGS].readVarint(2 * HAS_SEQUENCE - 1, "entry flags");
+            int flags = columns[FLAGS].readVarint(2 * CURRENT_FORMAT - 1, "entry flags");
             Author author = decodeAuthor();
             OriginState origin = author.origin;
             int sequence = origin.lastSequence + 1;
@@ -280,7 +281,8 @@ public final class PackCodec {
             int length = columns[LENGTHS].readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
             PackedBody body = new PackedBody(
                     author.sender, type, stateKey, form, contents.getBuffer(), contents.skip(length), length);
-            return new Pack.Entry(origin.key, sequence, references, lastTimestamp, body, signature);
+            int format = (flags & CURRENT_FORMAT) != 0 ? Event.CURRENT_FORMAT : Event.LEGACY_FORMAT;
+            return new Pack.Entry(format, origin.key, sequence, references, lastTimestamp, body, signature);
         }
 
         private Author decodeAuthor() {

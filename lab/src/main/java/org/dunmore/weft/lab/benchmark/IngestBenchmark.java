@@ -121,6 +121,7 @@ public final class IngestBenchmark {
         List<Pack.Entry> entries = new ArrayList<>();
         for (Pack.Entry entry : pack.entries()) {
             entries.add(new Pack.Entry(
+                    entry.format(),
                     entry.origin(),
                     entry.sequence(),
                     entry.references(),

@@ -121,6 +121,7 @@ final class Forge implements Attack {
     private static Event copyEvent(Event event, EventId[] parents, EventBody body) {
         return new Event(
                 event.id(),
+                event.format(),
                 event.roomReference(),
                 event.origin(),
                 event.sequence(),
