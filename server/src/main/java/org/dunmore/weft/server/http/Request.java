@@ -30,6 +30,7 @@ public final class Request {
     private @Nullable QueryStringDecoder decodedUri;
     private Map<String, String> pathParameters = Map.of();
     private Runnable disconnectListener = () -> {};
+    private int retainedBytes;
 
     public Request(HttpRequest head, byte[] body, InetAddress remoteAddress) {
         method = head.method().name();
@@ -128,6 +129,18 @@ public final class Request {
     /** Sets the callback that runs if the connection closes before the response. Call it before the handler returns. */
     public void setDisconnectListener(Runnable listener) {
         disconnectListener = listener;
+    }
+
+    /**
+     * Counts {@code byteCount} bytes of heap, which the handler holds until it responds, as buffered input of the
+     * client. Call it before the handler returns.
+     */
+    public void addRetainedBytes(int byteCount) {
+        retainedBytes += byteCount;
+    }
+
+    int getRetainedBytes() {
+        return retainedBytes;
     }
 
     Runnable getDisconnectListener() {

@@ -2,9 +2,12 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.http.MatrixException;
@@ -15,41 +18,47 @@ import tools.jackson.databind.JsonNode;
 /** A room event filter of the Matrix specification. A null list allows everything. */
 record EventFilter(
         int limit,
-        @Nullable List<String> types,
-        List<String> notTypes,
-        @Nullable List<String> senders,
-        List<String> notSenders,
-        @Nullable List<String> rooms,
-        List<String> notRooms,
+        @Nullable TypePatterns types,
+        TypePatterns notTypes,
+        @Nullable Set<String> senders,
+        Set<String> notSenders,
+        @Nullable Set<String> rooms,
+        Set<String> notRooms,
         @Nullable Boolean containsUrl,
         boolean lazyLoadMembers) {
     static final int DEFAULT_LIMIT = 10;
     static final int MAX_LIMIT = 1000;
 
-    /** Each pattern is tried on each event. */
     private static final int MAX_LIST_LENGTH = 256;
+
+    /** The heap that a string in a collection takes besides its characters. */
+    private static final int STRING_OVERHEAD_BYTES = 56;
 
     /** Shared, because every waiting sync request holds six filters. */
     static final EventFilter ALL =
-            new EventFilter(DEFAULT_LIMIT, null, List.of(), null, List.of(), null, List.of(), null, false);
+            new EventFilter(DEFAULT_LIMIT, null, TypePatterns.NONE, null, Set.of(), null, Set.of(), null, false);
 
     static EventFilter fromJson(JsonNode filter) {
         if (filter.isEmpty()) {
             return ALL;
         }
         JsonNode containsUrl = getProperty(filter, "contains_url", JsonNode::isBoolean, "a boolean");
+        JsonNode limit = getProperty(
+                filter,
+                "limit",
+                value -> value.isIntegralNumber() && value.bigIntegerValue().signum() >= 0,
+                "a non-negative integer");
+        Set<String> types = findStrings(filter, "types", "");
+        var _ = getFlag(filter, "include_redundant_members");
+        var _ = getFlag(filter, "unread_thread_notifications");
         return new EventFilter(
-                Math.clamp(
-                        getProperty(filter, "limit", JsonNode::isIntegralNumber, "an integer")
-                                .longValue(DEFAULT_LIMIT),
-                        0,
-                        MAX_LIMIT),
-                findList(filter, "types"),
-                getList(filter, "not_types"),
-                findList(filter, "senders"),
-                getList(filter, "not_senders"),
-                findList(filter, "rooms"),
-                getList(filter, "not_rooms"),
+                limit.isNumber() ? Math.min(limit.intValue(MAX_LIMIT), MAX_LIMIT) : DEFAULT_LIMIT,
+                types == null ? null : TypePatterns.compilePatterns("types", types),
+                TypePatterns.compilePatterns("not_types", getStrings(filter, "not_types", "")),
+                findStrings(filter, "senders", "@"),
+                getStrings(filter, "not_senders", "@"),
+                findStrings(filter, "rooms", "!"),
+                getStrings(filter, "not_rooms", "!"),
                 containsUrl.isBoolean() ? containsUrl.booleanValue() : null,
                 getFlag(filter, "lazy_load_members"));
     }
@@ -57,7 +66,20 @@ record EventFilter(
     /** Parses the query parameter {@code filter} of /messages and /context. */
     static EventFilter fromRequest(Request request) {
         String text = request.findQueryParameter("filter");
-        return text == null ? ALL : fromJson(parseInline(text));
+        EventFilter filter = text == null ? ALL : fromJson(parseInline(text));
+        request.addRetainedBytes(filter.estimateRetainedBytes());
+        return filter;
+    }
+
+    /** Checks the properties of a /sync filter that do not affect this server's responses. */
+    static void validateIgnoredProperties(JsonNode syncFilter) {
+        var _ = fromJson(getSection(syncFilter, "presence"));
+        var _ = findStrings(syncFilter, "event_fields", "");
+        var _ = getProperty(
+                syncFilter,
+                "event_format",
+                value -> Set.of("client", "federation").contains(value.stringValue("")),
+                "client or federation");
     }
 
     static JsonNode parseInline(String text) {
@@ -76,12 +98,33 @@ record EventFilter(
         return getProperty(filter, name, JsonNode::isBoolean, "a boolean").booleanValue(false);
     }
 
+    int estimateRetainedBytes() {
+        return (types == null ? 0 : types.estimateRetainedBytes())
+                + notTypes.estimateRetainedBytes()
+                + estimateBytes(senders)
+                + estimateBytes(notSenders)
+                + estimateBytes(rooms)
+                + estimateBytes(notRooms);
+    }
+
+    static int estimateBytes(@Nullable Collection<String> strings) {
+        return strings == null
+                ? 0
+                : strings.stream()
+                        .mapToInt(string -> STRING_OVERHEAD_BYTES + Character.BYTES * string.length())
+                        .sum();
+    }
+
     boolean acceptsRoom(RoomId roomId) {
         return (rooms == null && notRooms.isEmpty()) || isAllowed(roomId.toString(), rooms, notRooms);
     }
 
     boolean acceptsAllEvents() {
-        return types == null && notTypes.isEmpty() && senders == null && notSenders.isEmpty() && containsUrl == null;
+        return types == null
+                && notTypes.patterns().isEmpty()
+                && senders == null
+                && notSenders.isEmpty()
+                && containsUrl == null;
     }
 
     boolean acceptsEvent(RenderedEvent event) {
@@ -92,7 +135,7 @@ record EventFilter(
 
     /** Returns those of the rendered account data or ephemeral {@code events} whose type this filter accepts. */
     List<byte[]> selectByType(List<byte[]> events) {
-        return types == null && notTypes.isEmpty()
+        return types == null && notTypes.patterns().isEmpty()
                 ? events
                 : events.stream()
                         .filter(event -> acceptsType(
@@ -101,49 +144,33 @@ record EventFilter(
     }
 
     private boolean acceptsType(String type) {
-        return (types == null || matchesAny(type, types)) && !matchesAny(type, notTypes);
+        return (types == null || types.matchesType(type)) && !notTypes.matchesType(type);
     }
 
-    private static boolean isAllowed(String value, @Nullable List<String> included, List<String> excluded) {
+    private static boolean isAllowed(String value, @Nullable Set<String> included, Set<String> excluded) {
         return (included == null || included.contains(value)) && !excluded.contains(value);
     }
 
-    private static boolean matchesAny(String type, List<String> patterns) {
-        for (String pattern : patterns) {
-            if (matchesWildcards(type, pattern)) {
-                return true;
-            }
-        }
-        return false;
+    private static Set<String> getStrings(JsonNode filter, String name, String sigil) {
+        return Objects.requireNonNullElse(findStrings(filter, name, sigil), Set.of());
     }
 
-    /** Matches without backtracking: each literal between wildcards takes its first occurrence. */
-    private static boolean matchesWildcards(String text, String pattern) {
-        if (pattern.indexOf('*') < 0) {
-            return text.equals(pattern);
-        }
-        String[] literals = pattern.split("\\*", -1);
-        int offset = text.startsWith(literals[0]) ? literals[0].length() : -1;
-        for (int i = 1; i < literals.length - 1 && offset >= 0; i++) {
-            int index = text.indexOf(literals[i], offset);
-            offset = index < 0 ? -1 : index + literals[i].length();
-        }
-        return offset >= 0 && text.substring(offset).endsWith(literals[literals.length - 1]);
-    }
-
-    private static List<String> getList(JsonNode filter, String name) {
-        return Objects.requireNonNullElse(findList(filter, name), List.of());
-    }
-
-    private static @Nullable List<String> findList(JsonNode filter, String name) {
+    /** Each element must start with {@code sigil}, or be {@code *}, which is not a wildcard for IDs but harmless. */
+    private static @Nullable Set<String> findStrings(JsonNode filter, String name, String sigil) {
+        Predicate<JsonNode> isElement = element -> element.isString()
+                && (element.stringValue().startsWith(sigil)
+                        || element.stringValue().equals("*"));
         JsonNode list = getProperty(
                 filter,
                 name,
                 value -> value.isArray()
                         && value.size() <= MAX_LIST_LENGTH
-                        && value.valueStream().allMatch(JsonNode::isString),
-                "an array of at most " + MAX_LIST_LENGTH + " strings");
-        return list.isArray() ? list.valueStream().map(JsonNode::stringValue).toList() : null;
+                        && value.valueStream().allMatch(isElement),
+                "an array of at most " + MAX_LIST_LENGTH + " strings"
+                        + (sigil.isEmpty() ? "" : " that start with " + sigil));
+        return list.isArray()
+                ? list.valueStream().map(JsonNode::stringValue).collect(Collectors.toUnmodifiableSet())
+                : null;
     }
 
     /** Returns a value of the expected type, or the missing or null node. */

@@ -100,8 +100,9 @@ final class HistoryEndpoints {
 
     /** Completes with a reader that is valid in the task in which the last scan ended. */
     private CompletableFuture<RoomReader> runScans(Request request, RoomReader firstReader, List<HistoryScan> scans) {
+        String userId = firstReader.viewer().userId();
         ArrayDeque<HistoryScan> remaining = new ArrayDeque<>(scans);
-        CompletableFuture<RoomReader> future = services.workQueue().runSlices(() -> {
+        CompletableFuture<RoomReader> future = services.workQueue().runSlices(userId, () -> {
             RoomReader reader = services.openReader(firstReader.viewer(), firstReader.getRoom());
             while (!remaining.isEmpty() && remaining.getFirst().readSlice(reader)) {
                 remaining.removeFirst();

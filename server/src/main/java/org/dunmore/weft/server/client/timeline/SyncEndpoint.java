@@ -25,8 +25,11 @@ final class SyncEndpoint {
     /** A busy server answers less often: it adds this many times its {@link PollInterval}. */
     private static final int ADDED_POLL_INTERVALS = 3;
 
-    /** More than a user has devices. Each request holds its parsed filter, which can take 200 KiB. */
+    /** More than a user has devices. */
     private static final int MAX_POLLS_PER_USER = 128;
+
+    /** A user's last options are kept only up to this size, because no buffer limit covers them. */
+    private static final int MAX_CACHED_OPTIONS_BYTES = 4096;
 
     private static final long BUSY_RETRY_MILLIS = 1000;
 
@@ -49,11 +52,13 @@ final class SyncEndpoint {
             throw MatrixException.createLimitExceededError(
                     "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
         }
-        user.lastOptions = SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions);
+        SyncOptions.Parsed parsed = SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions);
+        user.lastOptions = parsed.retainedBytes() <= MAX_CACHED_OPTIONS_BYTES ? parsed : null;
+        request.addRetainedBytes(parsed.retainedBytes());
         Poll poll = new Poll(
                 viewer,
                 user,
-                user.lastOptions.options(),
+                parsed.options(),
                 findToken(request, viewer, user),
                 request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         user.pollCount++;
@@ -119,7 +124,7 @@ final class SyncEndpoint {
                     return;
                 }
             }
-            services.workQueue().addLiveTask(this);
+            services.workQueue().addLiveTask(viewer.userId(), this);
         }
 
         @Override
@@ -127,7 +132,9 @@ final class SyncEndpoint {
             long now = time.getMonotonicMillis();
             if (isLongPoll && now < earliestMillis && countBacklog() > 0) {
                 var _ = eventLoop.schedule(
-                        () -> services.workQueue().addLiveTask(this), earliestMillis - now, TimeUnit.MILLISECONDS);
+                        () -> services.workQueue().addLiveTask(viewer.userId(), this),
+                        earliestMillis - now,
+                        TimeUnit.MILLISECONDS);
                 earliestMillis = now;
             } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
                 tryResponding();
@@ -140,7 +147,7 @@ final class SyncEndpoint {
                     bulkTask = null;
                     tryResponding();
                 };
-                services.workQueue().addBulkTask(bulkTask);
+                services.workQueue().addBulkTask(viewer.userId(), bulkTask);
             }
         }
 
@@ -169,7 +176,7 @@ final class SyncEndpoint {
                 user.pollCount--;
                 user.removeWaiter(this);
                 if (bulkTask != null) {
-                    services.workQueue().removeBulkTask(bulkTask);
+                    services.workQueue().removeBulkTask(viewer.userId(), bulkTask);
                 }
             }
         }

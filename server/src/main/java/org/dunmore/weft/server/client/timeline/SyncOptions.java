@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.MatrixException;
@@ -22,7 +23,7 @@ record SyncOptions(
         ContentCoding coding) {
 
     /** Options with the value of the parameter {@code filter}. A stored filter never changes. */
-    record Parsed(String filterText, SyncOptions options) {}
+    record Parsed(String filterText, SyncOptions options, int retainedBytes) {}
 
     /** Returns {@code previous}, the result for the user's last request, if {@code request} has the same options. */
     static Parsed parseRequest(Request request, Viewer viewer, UserDataSource userData, @Nullable Parsed previous) {
@@ -42,10 +43,18 @@ record SyncOptions(
         if (filter == null) {
             throw MatrixException.createInvalidParameterError("query parameter filter names no filter of this user");
         }
-        return new Parsed(text, fromFilter(filter, fullState, useStateAfter, request.getResponseCoding()));
+        SyncOptions options = fromFilter(filter, fullState, useStateAfter, request.getResponseCoding());
+        return new Parsed(text, options, text.length() + options.estimateRetainedBytes());
+    }
+
+    private int estimateRetainedBytes() {
+        return Stream.of(room, timeline, state, ephemeral, roomAccountData, accountData)
+                .mapToInt(EventFilter::estimateRetainedBytes)
+                .sum();
     }
 
     static SyncOptions fromFilter(JsonNode filter, boolean fullState, boolean useStateAfter, ContentCoding coding) {
+        EventFilter.validateIgnoredProperties(filter);
         JsonNode room = EventFilter.getSection(filter, "room");
         return new SyncOptions(
                 EventFilter.fromJson(room),

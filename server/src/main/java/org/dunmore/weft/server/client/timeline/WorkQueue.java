@@ -1,21 +1,22 @@
 package org.dunmore.weft.server.client.timeline;
 
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.server.http.FairScheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs reading work in short turns, between which the event loop serves its sockets. Live tasks go ahead of bulk tasks,
- * which take turns in order. A request has at most one task in each, so the connection limit bounds the queues.
+ * Runs reading work in short turns, shared fairly among users. Live tasks do not wait behind bulk tasks, which yield to
+ * a heal. A request has at most one task of each kind, so the connection limit bounds the queues.
  */
 final class WorkQueue {
-    static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    static final long TURN_NANOS = FairScheduler.SLICE_NANOS;
+
+    /** The client ID for work that serves no particular user. */
+    private static final String SERVER_ID = "";
 
     /** While a gap arrives, bulk tasks pause for this multiple of their time: other servers may share the host's cores. */
     private static final int RECEIVING_PAUSE_FACTOR = 6;
@@ -23,112 +24,100 @@ final class WorkQueue {
     /** While packs wait for the CPU, the time of bulk tasks adds to the heal time of every server further down. */
     private static final int IMPORTING_PAUSE_FACTOR = 30;
 
+    /** The cost of a turn's iteration of the event loop, which its measured time omits. */
+    private static final long MIN_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
     /** Bounds the delay of initial syncs and history requests after a long turn. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** More bulk tasks than this do not fit in one turn. */
     private static final int MAX_UNDELAYED_BULK_TASKS = 4;
 
-    private final EventLoop eventLoop;
-    private final ArrayDeque<Runnable> liveTasks = new ArrayDeque<>();
-    private final LinkedHashSet<Runnable> bulkTasks = new LinkedHashSet<>();
+    private final FairScheduler liveTasks;
+    private final FairScheduler bulkTasks;
     private final Supplier<RoomGateway.CatchUpState> catchUpState;
-    private boolean scheduled;
-    private boolean bulkPaused;
     private boolean catchingUp;
 
     WorkQueue(EventLoop eventLoop, Supplier<RoomGateway.CatchUpState> catchUpState) {
         this.catchUpState = catchUpState;
-        this.eventLoop = eventLoop;
+        liveTasks = new FairScheduler(eventLoop, TURN_NANOS, _ -> 0);
+        bulkTasks = new FairScheduler(eventLoop, TURN_NANOS, this::computePauseNanos);
     }
 
+    void addLiveTask(String userId, Runnable task) {
+        liveTasks.appendTask(userId, task);
+    }
+
+    /** Adds a task that serves no particular user. */
     void addLiveTask(Runnable task) {
-        liveTasks.add(task);
-        scheduleTurn();
+        addLiveTask(SERVER_ID, task);
     }
 
+    void addBulkTask(String userId, Runnable task) {
+        bulkTasks.appendTask(userId, task);
+    }
+
+    /** Adds a task that serves no particular user. */
     void addBulkTask(Runnable task) {
-        bulkTasks.add(task);
-        scheduleTurn();
+        addBulkTask(SERVER_ID, task);
     }
 
-    void removeBulkTask(Runnable task) {
-        bulkTasks.remove(task);
+    void removeBulkTask(String userId, Runnable task) {
+        bulkTasks.removeTask(userId, task);
     }
 
     /** Returns whether the last queued bulk task has to wait for a pause to end. */
     boolean isBulkDelayed() {
-        return bulkPaused || (catchingUp && bulkTasks.size() > MAX_UNDELAYED_BULK_TASKS);
+        return bulkTasks.isPaused() || (catchingUp && bulkTasks.getTaskCount() > MAX_UNDELAYED_BULK_TASKS);
     }
 
-    /** Calls {@code slice} now, and then as a bulk task until it returns a result or the future is canceled. */
-    <T> CompletableFuture<T> runSlices(Supplier<@Nullable T> slice) {
+    /**
+     * Calls {@code slice} until it returns a result or the future is canceled, at once unless {@code userId} has bulk
+     * tasks. A user's jobs run one after another, so that few of them hold a partial result.
+     */
+    <T> CompletableFuture<T> runSlices(String userId, Supplier<@Nullable T> slice) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        runSlice(slice, future);
+        Runnable task = new Runnable() {
+            @Override
+            public void run() {
+                try {
+                    T result = slice.get();
+                    if (result != null) {
+                        future.complete(result);
+                    } else {
+                        bulkTasks.prependTask(userId, this);
+                    }
+                } catch (RuntimeException e) {
+                    future.completeExceptionally(e);
+                }
+            }
+        };
+        var _ = future.whenComplete((_, failure) -> {
+            if (failure != null) {
+                removeBulkTask(userId, task);
+            }
+        });
+        if (bulkTasks.hasTasks(userId)) {
+            addBulkTask(userId, task);
+        } else {
+            task.run();
+        }
         return future;
     }
 
-    private <T> void runSlice(Supplier<@Nullable T> slice, CompletableFuture<T> future) {
-        try {
-            T result = future.isDone() ? null : slice.get();
-            if (result != null) {
-                future.complete(result);
-            } else if (!future.isDone()) {
-                addBulkTask(() -> runSlice(slice, future));
-            }
-        } catch (RuntimeException e) {
-            future.completeExceptionally(e);
-        }
+    /** Runs a job that serves no particular user. */
+    <T> CompletableFuture<T> runSlices(Supplier<@Nullable T> slice) {
+        return runSlices(SERVER_ID, slice);
     }
 
-    private void scheduleTurn() {
-        if (!scheduled) {
-            scheduled = true;
-            // Unlike a task from execute(), a scheduled task runs only after the loop has polled its sockets.
-            var _ = eventLoop.schedule(this::runTurn, 1, TimeUnit.NANOSECONDS);
-        }
-    }
-
-    private void runTurn() {
-        try {
-            runTasks(liveTasks);
-            if (!bulkPaused && !bulkTasks.isEmpty()) {
-                runBulkTasks();
-            }
-        } finally {
-            scheduled = false;
-            if (!liveTasks.isEmpty() || (!bulkPaused && !bulkTasks.isEmpty())) {
-                scheduleTurn();
-            }
-        }
-    }
-
-    private void runBulkTasks() {
-        long startNanos = System.nanoTime();
-        runTasks(bulkTasks);
-        long turnNanos = System.nanoTime() - startNanos;
-        long pauseNanos = switch (catchUpState.get()) {
+    private long computePauseNanos(long turnNanos) {
+        RoomGateway.CatchUpState state = catchUpState.get();
+        catchingUp = state != RoomGateway.CatchUpState.NONE;
+        int pauseFactor = switch (state) {
             case NONE -> 0;
-            case RECEIVING -> RECEIVING_PAUSE_FACTOR * turnNanos;
-            case IMPORTING -> IMPORTING_PAUSE_FACTOR * turnNanos;
+            case RECEIVING -> RECEIVING_PAUSE_FACTOR;
+            case IMPORTING -> IMPORTING_PAUSE_FACTOR;
         };
-        catchingUp = pauseNanos > 0;
-        if (catchingUp) {
-            bulkPaused = true;
-            var _ = eventLoop.schedule(
-                    this::resumeBulkTasks, Math.min(pauseNanos, MAX_PAUSE_NANOS), TimeUnit.NANOSECONDS);
-        }
-    }
-
-    private void resumeBulkTasks() {
-        bulkPaused = false;
-        scheduleTurn();
-    }
-
-    private static void runTasks(SequencedCollection<Runnable> tasks) {
-        long startNanos = System.nanoTime();
-        while (!tasks.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS) {
-            tasks.removeFirst().run();
-        }
+        return Math.min(pauseFactor * Math.max(turnNanos, MIN_TURN_NANOS), MAX_PAUSE_NANOS);
     }
 }

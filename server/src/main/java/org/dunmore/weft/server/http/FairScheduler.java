@@ -1,0 +1,182 @@
+package org.dunmore.weft.server.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shares the event loop's time among clients, which are users or addresses without a login. Each client's tasks run in
+ * order, and the client that has used the least time goes next. The loop polls its sockets between two turns.
+ */
+public final class FairScheduler {
+    /** The time that each waiting client adds to a turn. Long work must be divided into tasks of about this length. */
+    public static final long SLICE_NANOS = MILLISECONDS.toNanos(3);
+
+    private static final Logger LOG = LoggerFactory.getLogger(FairScheduler.class);
+
+    /**
+     * A task's time beyond this is its overrun, which is rate-limited for each client. A request needs several
+     * iterations of the loop, and would otherwise wait for one long task in each.
+     */
+    private static final long MAX_TASK_MILLIS = 10;
+
+    private static final int OVERRUN_BURST_MILLIS = 50;
+    private static final int OVERRUN_MILLIS_PER_SECOND = 500;
+
+    private final EventLoop eventLoop;
+    private final long maxTurnNanos;
+    private final LongUnaryOperator pausePolicy;
+    private final FairQueue queue = new FairQueue();
+
+    /** The clients that have tasks or are suspended. */
+    private final Map<String, Client> clientsById = new HashMap<>();
+
+    private int taskCount;
+    private boolean scheduled;
+    private boolean paused;
+
+    /** @param pausePolicy maps the duration of a turn to the pause before the next one, both in nanoseconds */
+    public FairScheduler(EventLoop eventLoop, long maxTurnNanos, LongUnaryOperator pausePolicy) {
+        this.eventLoop = eventLoop;
+        this.maxTurnNanos = maxTurnNanos;
+        this.pausePolicy = pausePolicy;
+    }
+
+    /** Queues {@code task} behind the other tasks of {@code clientId}. */
+    public void appendTask(String clientId, Runnable task) {
+        Client client = clientsById.computeIfAbsent(clientId, Client::new);
+        client.tasks.addLast(task);
+        taskCount++;
+        activateClient(client);
+    }
+
+    /** Queues {@code task} ahead of the other tasks of {@code clientId}. */
+    public void prependTask(String clientId, Runnable task) {
+        appendTask(clientId, task);
+        ArrayDeque<Runnable> tasks = clientsById.computeIfAbsent(clientId, Client::new).tasks;
+        tasks.addFirst(tasks.removeLast());
+    }
+
+    public void removeTask(String clientId, Runnable task) {
+        Client client = clientsById.get(clientId);
+        if (client != null && client.tasks.remove(task)) {
+            taskCount--;
+            client.removeIfIdle();
+        }
+    }
+
+    public boolean hasTasks(String clientId) {
+        Client client = clientsById.get(clientId);
+        return client != null && !client.tasks.isEmpty();
+    }
+
+    public int getTaskCount() {
+        return taskCount;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    private void activateClient(Client client) {
+        if (client.hasWork()) {
+            queue.activateAccount(client.account, () -> client);
+            scheduleTurn();
+        }
+    }
+
+    private void scheduleTurn() {
+        if (!scheduled && !paused && !queue.isEmpty()) {
+            scheduled = true;
+            // Unlike a task from execute(), a scheduled task runs only after the loop has polled its sockets.
+            var _ = eventLoop.schedule(this::runTurn, 1, NANOSECONDS);
+        }
+    }
+
+    private void runTurn() {
+        long startNanos = getNanos();
+        queue.runSlices(NANOSECONDS.toMicros(Math.clamp(SLICE_NANOS * clientsById.size(), SLICE_NANOS, maxTurnNanos)));
+        scheduled = false;
+        long pauseNanos = pausePolicy.applyAsLong(getNanos() - startNanos);
+        paused = pauseNanos > 0;
+        if (paused) {
+            var _ = eventLoop.schedule(this::endPause, pauseNanos, NANOSECONDS);
+        }
+        scheduleTurn();
+    }
+
+    private void endPause() {
+        paused = false;
+        scheduleTurn();
+    }
+
+    private long getNanos() {
+        return eventLoop.ticker().nanoTime();
+    }
+
+    private final class Client implements FairQueue.Worker {
+        final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
+        final FairQueue.Account account = new FairQueue.Account();
+        private final String id;
+        private final TokenBucket overrunBudget = new TokenBucket(OVERRUN_MILLIS_PER_SECOND, OVERRUN_BURST_MILLIS);
+        private boolean suspended;
+
+        Client(String id) {
+            this.id = id;
+        }
+
+        @Override
+        public boolean hasWork() {
+            return !suspended && !tasks.isEmpty();
+        }
+
+        @Override
+        public long runSlice() {
+            long startNanos = getNanos();
+            taskCount--;
+            try {
+                tasks.removeFirst().run();
+            } catch (RuntimeException | Error e) {
+                // The event loop treats its own tasks likewise. Propagation would stop the tasks of all clients.
+                LOG.error("a task of client {} failed", id, e);
+            }
+            long endNanos = getNanos();
+            long overrunMillis = NANOSECONDS.toMillis(endNanos - startNanos) - MAX_TASK_MILLIS;
+            if (overrunMillis > 0) {
+                chargeOverrun(NANOSECONDS.toMillis(endNanos), overrunMillis);
+            }
+            removeIfIdle();
+            return NANOSECONDS.toMicros(endNanos - startNanos);
+        }
+
+        void removeIfIdle() {
+            if (!suspended && tasks.isEmpty()) {
+                clientsById.remove(id, this);
+            }
+        }
+
+        private void chargeOverrun(long nowMillis, long overrunMillis) {
+            overrunBudget.spendTokens(nowMillis, (double) overrunMillis);
+            long delayMillis = overrunBudget.getAvailableMillis(nowMillis) - nowMillis;
+            suspended = delayMillis > 0;
+            if (suspended) {
+                var _ = eventLoop.schedule(this::endSuspension, delayMillis, MILLISECONDS);
+            }
+        }
+
+        private void endSuspension() {
+            suspended = false;
+            activateClient(this);
+            removeIfIdle();
+        }
+    }
+}
