@@ -17,7 +17,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.federation.fanout.DirectorySweep;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.gateway.DirectOffers;
@@ -35,19 +34,22 @@ import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
 import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Query;
 import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
-import org.dunmore.weft.federation.wire.Message.RoomProof;
 
 /** One server's federation: its rooms, its peers, and the protocol between them. */
 public final class Node implements Protocol, RoomGateway {
@@ -72,7 +74,7 @@ public final class Node implements Protocol, RoomGateway {
     private final HandOvers handOvers;
     private final DirectOffers directOffers;
     private final RemovalSearch removalSearch;
-    private final DirectorySweep directorySweep;
+    private final RoomRecovery recovery;
 
     public Node(
             ServerIdentity identity,
@@ -92,7 +94,12 @@ public final class Node implements Protocol, RoomGateway {
         peers = new PeerManager(context, new PeerListener());
         handOvers = new HandOvers(context, peers);
         replicator = new Replicator(
-                context, peers, replica -> new TreeDissemination(context, peers, replica), handOvers::startHandOver);
+                context,
+                peers,
+                replica -> new TreeDissemination(context, peers, replica),
+                handOvers::startHandOver,
+                roomId -> getRecovery().isReady(roomId));
+        recovery = new RoomRecovery(context, new RecoveryNetwork(scheduler, peers, replicator));
         context.rooms()
                 .addAppendListener(
                         room -> handOvers.handleAppended(requireNonNull(replicator.findReplica(room.getId()))));
@@ -105,13 +112,16 @@ public final class Node implements Protocol, RoomGateway {
         directOffers = new DirectOffers(context, peers);
         removalSearch = new RemovalSearch(context, peers, replicator);
         peers.publishDescriptor();
-        directorySweep = new DirectorySweep(context, peers, replicator);
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
     }
 
     public RoomRegistry getRooms() {
         return context.rooms();
+    }
+
+    public RoomRecovery getRecovery() {
+        return recovery;
     }
 
     /** Returns every other server that this one knows of. */
@@ -208,8 +218,10 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareSend(RoomId roomId) {
-        RoomReplica replica = replicator.findReplica(roomId);
-        return replica == null ? CompletableFuture.completedFuture(null) : replica.prepareSend();
+        return recovery.prepareSend(roomId).thenCompose(_ -> {
+            RoomReplica replica = replicator.findReplica(roomId);
+            return replica == null ? CompletableFuture.completedFuture(null) : replica.prepareSend();
+        });
     }
 
     @Override
@@ -292,6 +304,7 @@ public final class Node implements Protocol, RoomGateway {
 
         @Override
         public void onConnected(Connection connection) {
+            recovery.handleConnected(connection);
             outbox.handleConnected();
         }
 
@@ -302,6 +315,7 @@ public final class Node implements Protocol, RoomGateway {
 
         @Override
         public void onPeerChanged(Peer peer) {
+            recovery.handlePeerChanged(peer);
             replicator.handlePeerChanged(peer);
         }
 
@@ -334,14 +348,14 @@ public final class Node implements Protocol, RoomGateway {
                     directOffers.answerOffer(connection, offer);
                     replicator.handleMessage(connection, offer);
                 }
-                case RoomProof proof
-                when replicator.findReplica(proof.roomId()) == null -> {
-                    // Throws unless the proof is valid.
-                    long cost = replicator.handleMessage(connection, proof);
-                    directorySweep.addLostRoom(proof.roomId());
-                    return cost;
+                case RecoveryMessage recoveryMessage -> {
+                    return recovery.handleMessage(connection, recoveryMessage);
                 }
                 case RoomMessage roomMessage -> {
+                    if ((message instanceof Announce || message instanceof Link)
+                            && replicator.findReplica(roomMessage.roomId()) == null) {
+                        recovery.handleUnknownRoom(connection, roomMessage.roomId());
+                    }
                     return replicator.handleMessage(connection, roomMessage);
                 }
                 default -> {

@@ -7,6 +7,8 @@ public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01),
     DATA_OWNER(0x02),
+    DATA_LOSS(0x03),
+    DATA_LOCATION(0x04),
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),

@@ -23,6 +23,9 @@ public final class Connection {
     /** Over a long round trip, that is 12.5 kB/s after a burst of 500 kB. */
     private static final int COST_PER_DISTANT_BYTE = 4;
 
+    private static final int ROOM_ALLOWANCE_COST = 2500;
+    private static final int ROOM_ALLOWANCE_BYTES = 1000;
+
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -70,6 +73,7 @@ public final class Connection {
     private @Nullable StreamWorker chunkingStream;
     private boolean open = true;
     private boolean reading = true;
+    private long overheadAllowance;
     private int queuedBytes;
     private int unsentBytes;
     private long lastWrittenMillis;
@@ -232,9 +236,16 @@ public final class Connection {
         return peer.hasShortRoundTrip() ? byteCount / SENT_BYTES_PER_COST : byteCount * COST_PER_DISTANT_BYTE;
     }
 
+    /** Exempts from the budget the overhead of comparing and linking {@code roomCount} rooms after either side's start. */
+    public void grantRoomAllowance(int roomCount) {
+        overheadAllowance += roomCount * (ROOM_ALLOWANCE_COST + getResponseCost(ROOM_ALLOWANCE_BYTES));
+    }
+
     /** Charges work that brought no new events. A peer over its budget waits, in all rooms. */
     public void chargeOverhead(long cost, String cause) {
-        peer.overheadBudget.spendTokens(scheduler.getNow(), (double) cost);
+        long prepaidCost = Math.min(cost, overheadAllowance);
+        overheadAllowance -= prepaidCost;
+        peer.overheadBudget.spendTokens(scheduler.getNow(), (double) (cost - prepaidCost));
         if (peer.overheadBudget.getAvailableMillis(scheduler.getNow()) > scheduler.getNow()) {
             peer.evidence = "exceeded its budget for " + cause;
         }

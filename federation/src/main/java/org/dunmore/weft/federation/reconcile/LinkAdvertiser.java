@@ -1,19 +1,12 @@
 package org.dunmore.weft.federation.reconcile;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.dunmore.weft.core.event.Event;
-import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -22,7 +15,6 @@ import org.dunmore.weft.federation.wire.Message.Backlog;
 import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Presence;
-import org.dunmore.weft.federation.wire.Message.RoomProof;
 
 /** What this server tells one peer about a room: the link mode that it asks for, presence, backlog and its tips. */
 final class LinkAdvertiser {
@@ -35,9 +27,7 @@ final class LinkAdvertiser {
     private final RoomLink link;
     private final RoomId roomId;
     private final Peer peer;
-    private final Backoff proofBackoff = new Backoff(500, 60_000);
     private Set<Integer> ownPresence = Set.of();
-    private boolean proofRequested;
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
     private int sentBacklogCount;
@@ -57,15 +47,8 @@ final class LinkAdvertiser {
         ownPresence = memberHashes;
     }
 
-    void requestRoomProof() {
-        proofRequested = true;
-    }
-
     /** Sends what must precede a subscription. */
-    void sendRequests(Connection connection, LinkMode mode, long now) {
-        if (proofRequested && now >= proofBackoff.getEndMillis()) {
-            sendRoomProof(connection, now);
-        }
+    void sendRequests(Connection connection, LinkMode mode) {
         if (sentMode != mode) {
             sentMode = mode;
             connection.sendMessage(new Link(roomId, mode));
@@ -81,8 +64,7 @@ final class LinkAdvertiser {
             connection.sendMessage(new Presence(
                     roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
         }
-        long nextMillis = Math.min(reportBacklog(connection, now), announceTips(connection, now));
-        return proofRequested ? Math.min(nextMillis, proofBackoff.getEndMillis()) : nextMillis;
+        return Math.min(reportBacklog(connection, now), announceTips(connection, now));
     }
 
     private long reportBacklog(Connection connection, long now) {
@@ -141,30 +123,6 @@ final class LinkAdvertiser {
         announcedLength = room.getLength();
         lastAnnounceMillis = now;
         return announcedAllTips ? Scheduler.NEVER : now + interval;
-    }
-
-    /** Shows a member that has lost the room an event that it signed there, and then repeats what it has ignored. */
-    private void sendRoomProof(Connection source, long now) {
-        Room room = replica.getRoom();
-        proofRequested = false;
-        if (!replica.isMember(peer.getName())) {
-            return;
-        }
-        proofBackoff.recordFailure(now);
-        for (Origin origin : room.getChains().getOrigins()) {
-            if (origin.getCertificate().name().equals(peer.getName())) {
-                StoredEvent head = room.getEvent(origin.getLatestBranch().getHeadPosition());
-                Event event = room.rebuildEvent(head);
-                source.sendMessage(new RoomProof(
-                        roomId,
-                        origin.getCertificate().encoded(),
-                        new EventCodec().encode(event),
-                        event.body().content(),
-                        requireNonNull(head.getSignature())));
-                reset();
-                return;
-            }
-        }
     }
 
     /** Forgets what was sent, so that it is sent again. */

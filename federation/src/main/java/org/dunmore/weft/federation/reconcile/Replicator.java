@@ -10,11 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.crypto.Ed25519;
-import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.core.event.Event;
-import org.dunmore.weft.core.event.EventCodec;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SizedCache;
@@ -27,9 +23,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.Link;
-import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
-import org.dunmore.weft.federation.wire.Message.RoomProof;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -42,7 +36,6 @@ public final class Replicator {
     private static final int PARTIAL_PACK_CACHE_BYTES = 7 << 20;
 
     private static final int PACK_CACHE_BYTES = 2 << 20;
-    private static final int MAX_EMPTY_ROOMS = 1024;
 
     /** How long a room without events is kept for a fetch to start. */
     private static final long EMPTY_ROOM_MILLIS = 30_000;
@@ -51,6 +44,7 @@ public final class Replicator {
     private final PeerManager peers;
     private final Function<RoomReplica, Dissemination> disseminationFactory;
     private final Consumer<RoomReplica> joinListener;
+    private final Predicate<RoomId> authoringGate;
     private final StreamTable streams;
     private final LoadBudgets loadBudgets = new LoadBudgets();
     private final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
@@ -60,12 +54,15 @@ public final class Replicator {
     private final Map<RoomId, Long> fetchDeadlines = new HashMap<>();
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
 
-    /** {@code joinListener} is called when this server gains its first or loses its last joined user in a room. */
+    /** {@code joinListener} is called when this server gains its first or loses its last joined user in a room.
+     * {@code authoringGate} is false while a room may lack events of this server, so that a merge event would fork its chain. */
     public Replicator(
             NodeContext context,
             PeerManager peers,
             Function<RoomReplica, Dissemination> disseminationFactory,
-            Consumer<RoomReplica> joinListener) {
+            Consumer<RoomReplica> joinListener,
+            Predicate<RoomId> authoringGate) {
+        this.authoringGate = authoringGate;
         this.context = context;
         this.peers = peers;
         this.disseminationFactory = disseminationFactory;
@@ -128,9 +125,6 @@ public final class Replicator {
     /** Handles a message for a room's link with the sender, and returns the cost. */
     public long handleMessage(Connection connection, RoomMessage message) {
         RoomReplica replica = replicas.get(message.roomId());
-        if (message instanceof RoomProof proof) {
-            return replica == null ? restoreRoom(connection, proof) : 0;
-        }
         if (replica != null) {
             return replica.getLink(connection.getPeer()).handleMessage(connection, message);
         }
@@ -173,41 +167,20 @@ public final class Replicator {
         joinListener.accept(replica);
     }
 
-    /** Returns whether the room was recently opened to be fetched from its start. */
-    boolean isRestoring(RoomReplica replica) {
-        return fetchDeadlines.getOrDefault(replica.getRoom().getId(), 0L)
-                > context.scheduler().getNow();
+    boolean mayAuthor(Room room) {
+        return authoringGate.test(room.getId());
     }
 
     boolean discardIfUnused(RoomReplica emptyReplica) {
-        if (isRestoring(emptyReplica) || emptyReplica.isReceiving()) {
+        if (fetchDeadlines.getOrDefault(emptyReplica.getRoom().getId(), 0L)
+                        > context.scheduler().getNow()
+                || emptyReplica.isReceiving()) {
             return false;
         }
         if (replicas.remove(emptyReplica.getRoom().getId(), emptyReplica)) {
             context.rooms().closeIfEmpty(emptyReplica.getRoom());
         }
         return true;
-    }
-
-    private long restoreRoom(Connection connection, RoomProof proof) {
-        ServerCertificate certificate = context.trustRoot().verifyCertificate(proof.certificate());
-        Event event = new EventCodec().decode(proof.encodedEvent(), proof.content());
-        if (!certificate.name().equals(context.getServerName())
-                || !event.origin().equals(certificate.key())
-                || !event.getRoomId().equals(proof.roomId())
-                || !Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
-            throw new MalformedDataException("room proof is not an event that this server signed in that room");
-        }
-        if (fetchDeadlines.size() >= MAX_EMPTY_ROOMS) {
-            removeFinishedFetches();
-        }
-        // A proof that is ignored comes again: the peer repeats its announcement, and this server its UnknownRoom.
-        if (fetchDeadlines.size() < MAX_EMPTY_ROOMS) {
-            openReplica(proof.roomId())
-                    .getLink(connection.getPeer())
-                    .handleMessage(connection, new Offer(proof.roomId(), event.id()));
-        }
-        return 500;
     }
 
     private void removeFinishedFetches() {

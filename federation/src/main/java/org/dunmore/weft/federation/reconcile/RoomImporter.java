@@ -109,7 +109,7 @@ final class RoomImporter {
         Chains chains = room.getChains();
         if (packImport.getNewCount() == 0
                 || chains.getBranchCount() == chains.getOrigins().size()
-                || !replica.isRecovered()
+                || !replica.mayAuthor()
                 || !replica.isJoined()) {
             return false;
         }

@@ -34,6 +34,9 @@ public final class RoomLink {
 
     private static final int MESSAGE_COST = 20;
 
+    /** A member that has lost the room is told everything again with its next message about it, or after this time. */
+    private static final long UNKNOWN_ROOM_PAUSE_MILLIS = 15_000;
+
     final AnnouncedTips announcedTips;
     final RemovalNotice removalNotice;
     final SmallGapCheck smallGapCheck;
@@ -53,6 +56,7 @@ public final class RoomLink {
     private @Nullable OutboundStream outbound;
     private Set<Integer> receivedPresence = Set.of();
     private int reportedBacklogCount;
+    private long pausedUntilMillis = Scheduler.DISTANT_PAST;
 
     RoomLink(RoomReplica replica, Peer peer, double jitter) {
         this.replica = replica;
@@ -139,6 +143,7 @@ public final class RoomLink {
         peerMode = LinkMode.NONE;
         receivedPresence = Set.of();
         reportedBacklogCount = 0;
+        pausedUntilMillis = Scheduler.DISTANT_PAST;
         announcedTips.clear();
         removalNotice.clear();
         advertiser.reset();
@@ -159,7 +164,10 @@ public final class RoomLink {
         if (connection == null) {
             return Scheduler.NEVER;
         }
-        advertiser.sendRequests(connection, ownMode, now);
+        if (now < pausedUntilMillis && subscription.isIdle()) {
+            return pausedUntilMillis;
+        }
+        advertiser.sendRequests(connection, ownMode);
         if (getMode() != LinkMode.NONE || subscription.getInbound() != null) {
             connection.markUsed();
         }
@@ -185,6 +193,7 @@ public final class RoomLink {
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection source, RoomMessage message) {
         Room room = replica.getRoom();
+        pausedUntilMillis = Scheduler.DISTANT_PAST;
         switch (message) {
             case Link link -> {
                 peerMode = link.mode();
@@ -235,7 +244,10 @@ public final class RoomLink {
             }
             case UnknownRoom _ -> {
                 subscription.cancelHeadsRequest();
-                advertiser.requestRoomProof();
+                if (replica.isMember(peer.getName())) {
+                    advertiser.reset();
+                    pausedUntilMillis = replica.getNow() + UNKNOWN_ROOM_PAUSE_MILLIS;
+                }
             }
             default -> throw new IllegalArgumentException("not a link message: " + message);
         }

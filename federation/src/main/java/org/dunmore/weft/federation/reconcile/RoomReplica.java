@@ -27,12 +27,6 @@ public final class RoomReplica {
     private static final long COALESCE_MILLIS = 20;
     private static final long APPEND_COALESCE_MILLIS = 250;
 
-    /** How long a send after a start waits for this server's own chain, which an old disk may lack. */
-    private static final long RECOVERY_TIMEOUT_MILLIS = 2000;
-
-    /** The same while the room is being fetched from its start, which a hostile source can prolong. */
-    private static final long RESTORE_TIMEOUT_MILLIS = 30_000;
-
     private final Replicator replicator;
     private final NodeContext context;
     private final Scheduler scheduler;
@@ -48,7 +42,6 @@ public final class RoomReplica {
     private final Set<RoomLink> sendingLinks = new LinkedHashSet<>();
     private final Set<InboundStream> inboundStreams = new LinkedHashSet<>();
     private final PackStore packs;
-    private final CompletableFuture<Void> recovery = new CompletableFuture<>();
     private List<Peer> members = List.of();
 
     private @Nullable Connection lastDeliverer;
@@ -77,11 +70,6 @@ public final class RoomReplica {
         alarm = new Alarm(scheduler, this::updateLinks);
         dissemination = replicator.createDissemination(this);
         refreshRights();
-        if (durableLength == 0 ? room.getLength() > 0 : members.isEmpty()) {
-            finishRecovery();
-        }
-        scheduler.scheduleAction(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
-        scheduler.scheduleAction(getNow() + RESTORE_TIMEOUT_MILLIS, this::finishRecovery);
         alarm.wakeNow();
     }
 
@@ -143,12 +131,9 @@ public final class RoomReplica {
         return count;
     }
 
-    /**
-     * Completes when a peer has returned what it holds of this server's own chain, or after a timeout, and when the pack
-     * that is being authorized is stored.
-     */
+    /** Completes when the pack that is being authorized is stored. */
     public CompletableFuture<Void> prepareSend() {
-        return importer.awaitAuthorization().thenCompose(_ -> recovery);
+        return importer.awaitAuthorization();
     }
 
     /** Returns how many events of a large gap are on their way, other than through {@code excludedLink}. */
@@ -198,12 +183,8 @@ public final class RoomReplica {
         return progress;
     }
 
-    boolean isRecovered() {
-        return recovery.isDone();
-    }
-
-    void finishRecovery() {
-        recovery.complete(null);
+    boolean mayAuthor() {
+        return replicator.mayAuthor(room);
     }
 
     void handlePeerChanged(Peer peer) {
@@ -313,15 +294,6 @@ public final class RoomReplica {
         if (lastDeliverer != null) {
             lastDeliverer.chargeInbound(lastRefreshCost);
             lastDeliverer = null;
-        }
-    }
-
-    /** Ends the wait for this server's own chain, unless the room is still being fetched from its start. */
-    private void expireRecovery() {
-        if (replicator.isRestoring(this) && (room.getLength() == 0 || isReceiving())) {
-            scheduler.scheduleAction(getNow() + RECOVERY_TIMEOUT_MILLIS, this::expireRecovery);
-        } else {
-            finishRecovery();
         }
     }
 

@@ -240,7 +240,6 @@ public final class Subscription {
     void handleStreamStatus(Status status) {
         if (status == Status.CAUGHT_UP) {
             suspectedForkOrigins = Set.of();
-            replica.finishRecovery();
             replica.wakeNow();
         }
         if (status == Status.DIVERGED) {

@@ -114,9 +114,42 @@ public sealed interface Message {
     /** Answers a message about a room of which the sender holds nothing. */
     record UnknownRoom(RoomId roomId) implements RoomMessage {}
 
+    /** A message of the comparison that follows a start. */
+    sealed interface RecoveryMessage extends Message {}
+
+    /**
+     * Asks for a page of the rooms in which the sender is or was joined.
+     *
+     * @param cursor 0, or the {@code nextCursor} of the previous page
+     */
+    record RoomListRequest(int cursor) implements RecoveryMessage {}
+
+    /**
+     * Answers a {@link RoomListRequest}.
+     *
+     * @param nextCursor 0 on the last page. Every other page is full.
+     * @param knownForMillis how long the sender has known of the receiver; very large if since before its own start
+     */
+    record RoomList(List<ListedRoom> rooms, int nextCursor, long knownForMillis) implements RecoveryMessage {
+        public static final int MAX_ROOMS = 256;
+    }
+
+    /**
+     * What the receiver of a {@link RoomList} should hold of one room.
+     *
+     * @param ownEventId the receiver's latest event; null if it is no longer joined
+     * @param tips the sender's newest other tips, or the receiver's removal
+     */
+    record ListedRoom(RoomId roomId, @Nullable EventId ownEventId, List<EventId> tips) {
+        public static final int MAX_TIPS = 4;
+        public static final int TYPICAL_BYTES = 100;
+    }
+
+    record RoomProofRequest(RoomId roomId) implements RecoveryMessage {}
+
     /** An event that the receiver once signed, which shows a server with an empty disk that the room is its own. */
     record RoomProof(RoomId roomId, byte[] certificate, byte[] encodedEvent, byte[] content, byte[] signature)
-            implements RoomMessage {}
+            implements RoomMessage, RecoveryMessage {}
 
     /** Asks the receiver to fetch an event from the sender, which need not be a member. */
     record Offer(RoomId roomId, EventId eventId) implements RoomMessage {}

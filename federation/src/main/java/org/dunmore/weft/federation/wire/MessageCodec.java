@@ -26,6 +26,7 @@ import org.dunmore.weft.federation.wire.Message.HoldersQuery;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.Message.ListedRoom;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
@@ -36,8 +37,11 @@ import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.Message.RoomList;
+import org.dunmore.weft.federation.wire.Message.RoomListRequest;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -68,6 +72,13 @@ public final class MessageCodec {
             case StreamStatus m -> writeEnum(m.status(), out.writeByte(7).writeVarint(m.streamId()));
             case Query m -> out.writeByte(8).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case Response m -> out.writeByte(9).writeVarint(m.requestId()).writeSizedBytes(m.payload());
+            case RoomListRequest m -> out.writeByte(13).writeVarint(m.cursor());
+            case RoomList m ->
+                out.writeByte(14)
+                        .writeList(m.rooms(), MessageCodec::writeListedRoom)
+                        .writeVarint(m.nextCursor())
+                        .writeLong(m.knownForMillis());
+            case RoomProofRequest m -> m.roomId().write(out.writeByte(15));
             case Link m -> writeEnum(m.mode(), writeHeader(16, m, out));
             case Announce m -> writeHeader(17, m, out).writeList(m.tips(), EventId::write);
             case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
@@ -129,6 +140,13 @@ public final class MessageCodec {
             case 7 -> new StreamStatus(in.readVarint(), readEnum(Status.values(), in));
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));
+            case 13 -> new RoomListRequest(in.readVarint());
+            case 14 ->
+                new RoomList(
+                        in.readList(RoomList.MAX_ROOMS, "room count", MessageCodec::readListedRoom),
+                        in.readVarint(),
+                        in.readLong());
+            case 15 -> new RoomProofRequest(RoomId.read(in));
             default -> readRoomMessage(type, RoomId.read(in), in);
         };
         in.requireEnd();
@@ -181,6 +199,23 @@ public final class MessageCodec {
             out.writeVarint(point.eventCount()).writeVarint(point.length()).writeBytes(point.digest());
         }
         out.writeVarint(message.creditBytes());
+    }
+
+    private static void writeListedRoom(ListedRoom room, ByteWriter out) {
+        room.roomId().write(out);
+        EventId ownEventId = room.ownEventId();
+        out.writeBoolean(ownEventId != null);
+        if (ownEventId != null) {
+            ownEventId.write(out);
+        }
+        out.writeList(room.tips(), EventId::write);
+    }
+
+    private static ListedRoom readListedRoom(ByteReader in) {
+        return new ListedRoom(
+                RoomId.read(in),
+                in.readBoolean() ? EventId.read(in) : null,
+                in.readList(ListedRoom.MAX_TIPS, "tip count", EventId::read));
     }
 
     private static List<EventId> readTips(ByteReader in) {

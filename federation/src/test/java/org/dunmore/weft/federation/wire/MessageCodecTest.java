@@ -21,6 +21,7 @@ import org.dunmore.weft.federation.wire.Message.HoldersQuery;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.Message.ListedRoom;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
@@ -31,7 +32,10 @@ import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.Message.RoomList;
+import org.dunmore.weft.federation.wire.Message.RoomListRequest;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -67,6 +71,10 @@ class MessageCodecTest {
             new Heads(room, heads),
             new UnknownRoom(room),
             new RoomProof(room, bytes, bytes, bytes, new byte[64]),
+            new RoomListRequest(3),
+            new RoomList(
+                    List.of(new ListedRoom(room, id, List.of(id)), new ListedRoom(room, null, List.of())), 7, 1500),
+            new RoomProofRequest(room),
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
             new Receipt(room, id, true, List.of(id)),

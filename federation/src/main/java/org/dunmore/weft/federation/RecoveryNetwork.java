@@ -1,0 +1,39 @@
+package org.dunmore.weft.federation;
+
+import java.util.Collection;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.Offer;
+
+/** Connects {@link RoomRecovery} to dialing and replication. */
+record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replicator) implements RoomRecovery.Network {
+    private static final long MAX_BULK_PAUSE_MILLIS = 8000;
+
+    @Override
+    public Collection<Peer> getPeers() {
+        return peers.getDirectory().getPeers();
+    }
+
+    @Override
+    public void requestConnection(Peer peer, boolean urgent) {
+        peers.getDialer().renewDemand(peer, urgent ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+    }
+
+    @Override
+    public void fetchRoom(Connection connection, RoomId roomId, EventId eventId) {
+        replicator.openReplica(roomId);
+        replicator.handleMessage(connection, new Offer(roomId, eventId));
+    }
+
+    @Override
+    public boolean isReceivingLargeGap() {
+        return scheduler.getNow() - replicator.getLastBulkMillis() < MAX_BULK_PAUSE_MILLIS;
+    }
+}

@@ -1,0 +1,46 @@
+package org.dunmore.weft.federation.recovery;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored fact that a data directory lacks data which it once held. It is deleted when every room is complete again.
+ *
+ * @param wallMillis when the loss was detected
+ */
+public record DataLoss(Cause cause, long wallMillis) {
+    /** How the server knows. The names are stored. */
+    public enum Cause {
+        /** {@code weft restore} made the data directory from a backup. */
+        RESTORED_BACKUP,
+        /** The write-ahead log ends before a write that was confirmed. */
+        DAMAGED_LOG,
+        /** A peer showed an event that this server signed and does not hold. */
+        MISSING_OWN_EVENTS
+    }
+
+    public static @Nullable DataLoss readFrom(KeyValueStore store) {
+        byte[] value = store.get(Table.DATA_LOSS.createKey());
+        if (value == null) {
+            return null;
+        }
+        ByteReader in = new ByteReader(value);
+        return new DataLoss(Cause.valueOf(in.readString(value.length, "cause length")), in.readLong());
+    }
+
+    public void writeTo(KeyValueStore store) {
+        store.put(
+                Table.DATA_LOSS.createKey(),
+                new ByteWriter(32)
+                        .writeString(cause.name())
+                        .writeLong(wallMillis)
+                        .toByteArray());
+    }
+
+    static void deleteFrom(KeyValueStore store) {
+        store.delete(Table.DATA_LOSS.createKey());
+    }
+}

@@ -1,0 +1,247 @@
+package org.dunmore.weft.federation.recovery;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.ListedRoom;
+import org.dunmore.weft.federation.wire.Message.RoomList;
+import org.dunmore.weft.federation.wire.Message.RoomListRequest;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
+import org.jspecify.annotations.Nullable;
+
+/** The comparison of this server's rooms with one peer's list, across that peer's connections. */
+final class PeerComparison {
+    /** The next page is requested while fewer listed rooms than this are being restored. */
+    private static final int MAX_RESTORING_ROOMS = 2 * RoomList.MAX_ROOMS;
+
+    private static final int LOOKUP_COST = 100;
+    private static final int PROOF_COST = 500;
+
+    /** A listed room of which this server lacks events. */
+    private static final class Difference {
+        final ListedRoom listed;
+        boolean awaitsProof;
+        boolean proven;
+        int checkedLength;
+
+        Difference(ListedRoom listed, int checkedLength) {
+            this.listed = listed;
+            this.checkedLength = checkedLength;
+        }
+    }
+
+    private final NodeContext context;
+    private final RoomRecovery recovery;
+    private final RoomCompleteness completeness;
+    private final Peer peer;
+    private final Map<RoomId, Difference> differences = new LinkedHashMap<>();
+
+    /** The held or proven rooms that the peer has listed. Each counts as progress only once. */
+    private final Set<RoomId> creditedRoomIds = new HashSet<>();
+
+    private final Backoff listBackoff = new Backoff(1000, 60_000);
+    private @Nullable Connection listConnection;
+    private boolean listRequired = true;
+    private boolean awaitsPage;
+    private int nextCursor;
+    private boolean listed;
+    private boolean timedOut;
+    private long lastProgressMillis;
+
+    PeerComparison(NodeContext context, RoomRecovery recovery, RoomCompleteness completeness, Peer peer) {
+        this.context = context;
+        this.recovery = recovery;
+        this.completeness = completeness;
+        this.peer = peer;
+        lastProgressMillis = context.scheduler().getNow();
+    }
+
+    /** Returns whether the peer has sent a list to its end. */
+    boolean isListed() {
+        return listed;
+    }
+
+    /** Returns whether a page or a listed event is outstanding on an open connection. */
+    boolean isActive() {
+        return peer.isConnected() && (listRequired || isListing() || !differences.isEmpty());
+    }
+
+    /** Returns whether clients should wait for this comparison. After one timeout they never do again. */
+    boolean isAwaited() {
+        return !timedOut && peer.isConnected() && (!listed || !differences.isEmpty());
+    }
+
+    /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
+    boolean isRestoring(RoomId roomId) {
+        Difference difference = differences.get(roomId);
+        return difference != null && (difference.proven || difference.awaitsProof) && isAwaited();
+    }
+
+    /** Requests the list again, because the peer has mentioned {@code roomId}, which this server does not hold. */
+    void handleUnknownRoom(RoomId roomId) {
+        Difference difference = differences.get(roomId);
+        listRequired |= !isListing() && (difference == null || !difference.awaitsProof);
+    }
+
+    /** Removes the differences that have been fetched, applies the timeout, and requests the next page if it is due. */
+    void advanceComparison(long now) {
+        differences.values().removeIf(this::checkDifference);
+        boolean stalled = now >= recovery.getDeadlineMillis(peer, lastProgressMillis);
+        timedOut |= stalled && isAwaited() && recovery.isLossSuspected();
+        if (now - lastProgressMillis > RoomRecovery.STALL_TIMEOUT_MILLIS) {
+            // The room's ordinary replication fetches the rest, and RoomCompleteness keeps what is proven to be
+            // missing.
+            differences
+                    .values()
+                    .removeIf(difference ->
+                            !difference.awaitsProof && !completeness.isUncompared(difference.listed.roomId()));
+        }
+        Connection connection = peer.getConnection();
+        if (connection == null) {
+            return;
+        }
+        if (!connection.equals(listConnection)) {
+            listConnection = connection;
+            listRequired |= isListing() || !differences.isEmpty();
+            awaitsPage = false;
+            nextCursor = 0;
+        }
+        if (listRequired && now >= listBackoff.getEndMillis()) {
+            listRequired = false;
+            listBackoff.recordFailure(now);
+            listed &= differences.isEmpty();
+            differences.clear();
+            requestPage(connection);
+        } else if (nextCursor > 0 && !awaitsPage && mayRequestNextPage(stalled)) {
+            requestPage(connection);
+        }
+    }
+
+    /** Compares a page with the stored rooms, and returns the cost. */
+    long handleRoomList(Connection connection, RoomList page) {
+        if (!awaitsPage) {
+            return page.rooms().size();
+        }
+        awaitsPage = false;
+        nextCursor = page.rooms().size() == RoomList.MAX_ROOMS ? page.nextCursor() : 0;
+        listed |= nextCursor == 0;
+        page.rooms().forEach(entry -> compareRoom(connection, entry));
+        return (long) LOOKUP_COST * page.rooms().size();
+    }
+
+    /** Starts to fetch a proven room, and returns the cost. Throws {@link MalformedDataException} for a false proof. */
+    long handleRoomProof(Connection connection, RoomProof proof) {
+        ServerCertificate certificate = context.trustRoot().verifyCertificate(proof.certificate());
+        Event event = new EventCodec().decode(proof.encodedEvent(), proof.content());
+        if (!certificate.name().equals(context.getServerName())
+                || !event.origin().equals(certificate.key())
+                || !event.getRoomId().equals(proof.roomId())
+                || !Ed25519.verifySignature(event.origin(), EventCodec.getSignedBytes(event.id()), proof.signature())) {
+            throw new MalformedDataException("room proof is not an event that this server signed in that room");
+        }
+        Difference difference = differences.get(proof.roomId());
+        if (difference != null && difference.awaitsProof) {
+            difference.awaitsProof = false;
+            creditRoom(connection, proof.roomId());
+            if (!completeness.holdsEvent(proof.roomId(), event.id())) {
+                difference.proven = true;
+                List<EventId> tips = difference.listed.tips();
+                // A removed server is sent the past of its removal, which may not include its own last event.
+                boolean removed = difference.listed.ownEventId() == null && !tips.isEmpty();
+                recovery.restoreRoom(connection, proof.roomId(), removed ? tips.getFirst() : event.id());
+            }
+        }
+        return PROOF_COST;
+    }
+
+    private boolean isListing() {
+        return awaitsPage || nextCursor > 0;
+    }
+
+    /** Unproven entries always count, so a peer cannot fill the heap with invented rooms. */
+    private boolean mayRequestNextPage(boolean stalled) {
+        return differences.values().stream()
+                        .filter(difference -> difference.awaitsProof || (difference.proven && !stalled))
+                        .count()
+                < MAX_RESTORING_ROOMS;
+    }
+
+    private void requestPage(Connection connection) {
+        awaitsPage = true;
+        connection.sendMessage(new RoomListRequest(nextCursor));
+    }
+
+    private void compareRoom(Connection connection, ListedRoom entry) {
+        RoomId roomId = entry.roomId();
+        Room room = context.rooms().findRoom(roomId);
+        boolean member = room != null && room.getServers().isJoined(peer.getName());
+        if (member) {
+            creditRoom(connection, roomId);
+        }
+        if (holdsListedEvents(entry)) {
+            completeness.recordCompared(roomId, peer);
+            return;
+        }
+        Difference difference = new Difference(entry, room == null ? 0 : room.getLength());
+        difference.awaitsProof = !holdsOwnEvent(entry);
+        if (difference.awaitsProof) {
+            connection.sendMessage(new RoomProofRequest(roomId));
+        }
+        if (difference.awaitsProof || member) {
+            differences.put(roomId, difference);
+        }
+    }
+
+    private void creditRoom(Connection connection, RoomId roomId) {
+        if (creditedRoomIds.add(roomId)) {
+            lastProgressMillis = context.scheduler().getNow();
+            connection.grantRoomAllowance(1);
+        }
+    }
+
+    /** Returns whether the listed events have arrived. */
+    private boolean checkDifference(Difference difference) {
+        RoomId roomId = difference.listed.roomId();
+        Room room = context.rooms().findRoom(roomId);
+        if (room == null || room.getLength() == difference.checkedLength) {
+            return false;
+        }
+        difference.checkedLength = room.getLength();
+        // Once another member has confirmed the room, its live events are no sign that this peer delivers.
+        if (completeness.isUncompared(roomId)) {
+            lastProgressMillis = context.scheduler().getNow();
+        }
+        boolean complete = holdsListedEvents(difference.listed);
+        if (complete) {
+            completeness.recordCompared(roomId, peer);
+        }
+        return complete;
+    }
+
+    private boolean holdsOwnEvent(ListedRoom entry) {
+        EventId ownEventId = entry.ownEventId();
+        return ownEventId == null
+                ? context.rooms().findRoom(entry.roomId()) != null
+                : completeness.holdsEvent(entry.roomId(), ownEventId);
+    }
+
+    private boolean holdsListedEvents(ListedRoom entry) {
+        return holdsOwnEvent(entry)
+                && entry.tips().stream().allMatch(tip -> completeness.holdsEvent(entry.roomId(), tip));
+    }
+}

@@ -1,0 +1,95 @@
+package org.dunmore.weft.federation.recovery;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.federation.peer.Peer;
+
+/** Which rooms have not been compared with a member since the start, and which provably lack events. */
+final class RoomCompleteness {
+    /** An event that a room lacked at {@code checkedLength}. */
+    private static final class MissingEvent {
+        final EventId id;
+        int checkedLength;
+
+        MissingEvent(EventId id) {
+            this.id = id;
+        }
+    }
+
+    private final RoomRegistry rooms;
+    private final Set<RoomId> uncomparedRoomIds = new LinkedHashSet<>();
+    private final Map<RoomId, MissingEvent> missingEvents = new LinkedHashMap<>();
+
+    RoomCompleteness(RoomRegistry rooms) {
+        this.rooms = rooms;
+        rooms.getRooms().stream().filter(this::isShared).forEach(room -> uncomparedRoomIds.add(room.getId()));
+    }
+
+    boolean isUncompared(RoomId roomId) {
+        return uncomparedRoomIds.contains(roomId);
+    }
+
+    boolean isIncomplete(RoomId roomId) {
+        return missingEvents.containsKey(roomId);
+    }
+
+    int getUncomparedCount() {
+        return uncomparedRoomIds.size();
+    }
+
+    int getIncompleteCount() {
+        return missingEvents.size();
+    }
+
+    /** Returns the joined servers of each uncompared room. */
+    Stream<Set<String>> streamUncomparedMembers() {
+        return uncomparedRoomIds.stream()
+                .flatMap(roomId -> Stream.ofNullable(rooms.findRoom(roomId)))
+                .map(room -> room.getServers().getJoinedServers());
+    }
+
+    boolean holdsEvent(RoomId roomId, EventId eventId) {
+        Room room = rooms.findRoom(roomId);
+        return room != null && room.findPosition(eventId, rooms.findOwnOrigin(room)) >= 0;
+    }
+
+    /** Records that this server holds all that {@code peer} listed. Only a member's list confirms a shared room. */
+    void recordCompared(RoomId roomId, Peer peer) {
+        Room room = rooms.findRoom(roomId);
+        if (room != null && (room.getServers().isJoined(peer.getName()) || !isShared(room))) {
+            uncomparedRoomIds.remove(roomId);
+        }
+    }
+
+    void recordMissingEvent(RoomId roomId, EventId eventId) {
+        uncomparedRoomIds.add(roomId);
+        missingEvents.put(roomId, new MissingEvent(eventId));
+    }
+
+    /** Forgets the missing events that have arrived, and returns their number. */
+    int removeArrivedEvents() {
+        int previousCount = missingEvents.size();
+        missingEvents.entrySet().removeIf(entry -> {
+            Room room = rooms.findRoom(entry.getKey());
+            MissingEvent missing = entry.getValue();
+            if (room == null || room.getLength() == missing.checkedLength) {
+                return false;
+            }
+            missing.checkedLength = room.getLength();
+            return holdsEvent(room.getId(), missing.id);
+        });
+        return previousCount - missingEvents.size();
+    }
+
+    private boolean isShared(Room room) {
+        Set<String> members = room.getServers().getJoinedServers();
+        return members.size() > 1 && members.contains(rooms.getServerName());
+    }
+}

@@ -1,0 +1,324 @@
+package org.dunmore.weft.federation.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
+import org.dunmore.weft.federation.wire.Message.RoomList;
+import org.dunmore.weft.federation.wire.Message.RoomListRequest;
+import org.dunmore.weft.federation.wire.Message.RoomProof;
+import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Catches up before answering. Any start may be from an old or empty disk, so the server asks its peers which rooms it has
+ * written in, fetches what it lacks, and meanwhile makes clients wait. docs/recovery.md gives the rules.
+ */
+public final class RoomRecovery implements RecoveryGate {
+    /** After a suspected loss, clients wait for a peer until it has made no progress for this long. */
+    static final long STALL_TIMEOUT_MILLIS = 10_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RoomRecovery.class);
+
+    /** How long clients wait for a first answer from a peer, plus {@link #CONTACT_ROUND_TRIPS} once TCP has reached it. */
+    private static final long CONTACT_TIMEOUT_MILLIS = 1500;
+
+    /** TCP, TLS, the list, the proof and one to spare. */
+    private static final int CONTACT_ROUND_TRIPS = 5;
+
+    private static final int MAX_ROUND_TRIP_MILLIS = 1500;
+
+    /** The limit on all waiting since the start. Only a room that was provably lost and has come back raises it. */
+    private static final long MAX_WAIT_MILLIS = 60_000;
+
+    private static final long WAIT_MILLIS_PER_RESTORED_ROOM = 200;
+
+    /** Every peer that connects within this time of the start is asked for its list. */
+    private static final long START_PERIOD_MILLIS = 10_000;
+
+    private static final long WAITING_POLL_MILLIS = 20;
+    private static final long BACKGROUND_POLL_MILLIS = 500;
+
+    /** What recovery needs from the rest of the node. */
+    public interface Network {
+        /** Returns every known server, which may include this one. */
+        Collection<Peer> getPeers();
+
+        /** Asks for a connection. The request lapses unless it is repeated every second. */
+        void requestConnection(Peer peer, boolean urgent);
+
+        /** Fetches the room, which may be unknown so far, at least up to {@code eventId}. The peer holds that event. */
+        void fetchRoom(Connection connection, RoomId roomId, EventId eventId);
+
+        boolean isReceivingLargeGap();
+    }
+
+    private record Waiter(@Nullable RoomId roomId, long deadlineMillis, CompletableFuture<Boolean> result) {}
+
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final Network network;
+    private final RoomCompleteness completeness;
+    private final RoomLister lister;
+    private final DirectorySweep sweep;
+    private final Alarm alarm;
+    private final long startMillis;
+    private final boolean startedWithoutPeers;
+    private final Map<Peer, PeerComparison> comparisons = new LinkedHashMap<>();
+    private final Map<Peer, Long> firstKnownMillis = new HashMap<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    /** The rooms that have accepted a send since the start. They stay available, as in any split. */
+    private final Set<RoomId> writtenRoomIds = new HashSet<>();
+
+    private @Nullable DataLoss dataLoss;
+    private boolean recovering;
+    private boolean lossSuspected;
+    private boolean waiting = true;
+    private long lastContactMillis;
+    private long lastUpdateMillis;
+    private long remainingWaitMillis = MAX_WAIT_MILLIS;
+
+    public RoomRecovery(NodeContext context, Network network) {
+        this.context = context;
+        this.network = network;
+        scheduler = context.scheduler();
+        startMillis = scheduler.getNow();
+        lastContactMillis = startMillis;
+        lastUpdateMillis = startMillis;
+        dataLoss = DataLoss.readFrom(context.store());
+        recovering = dataLoss != null;
+        lossSuspected = recovering;
+        network.getPeers().forEach(peer -> firstKnownMillis.put(peer, Scheduler.DISTANT_PAST));
+        startedWithoutPeers =
+                network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
+        completeness = new RoomCompleteness(context.rooms());
+        lister = new RoomLister(context);
+        alarm = new Alarm(scheduler, this::updateRecovery);
+        sweep = new DirectorySweep(context, this, completeness, network);
+        alarm.wakeNow();
+    }
+
+    @Override
+    public boolean isReady(@Nullable RoomId roomId) {
+        if (!waiting || roomId == null) {
+            return !waiting;
+        }
+        return writtenRoomIds.contains(roomId)
+                || (context.rooms().findRoom(roomId) != null
+                        && !completeness.isUncompared(roomId)
+                        && comparisons.values().stream().noneMatch(comparison -> comparison.isRestoring(roomId)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> awaitReady(@Nullable RoomId roomId, long timeoutMillis) {
+        if (isReady(roomId)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        waiters.add(new Waiter(roomId, scheduler.getNow() + timeoutMillis, new CompletableFuture<>()));
+        return waiters.getLast().result;
+    }
+
+    /** Completes when an event authored in {@code roomId} will not needlessly fork this server's chain. */
+    public CompletableFuture<Void> prepareSend(RoomId roomId) {
+        return awaitReady(roomId, Scheduler.NEVER).thenRun(() -> {
+            if (context.rooms().findRoom(roomId) != null) {
+                writtenRoomIds.add(roomId);
+            }
+        });
+    }
+
+    @Override
+    public boolean isRecovering(RoomId roomId) {
+        return recovering
+                && (completeness.isUncompared(roomId)
+                        || completeness.isIncomplete(roomId)
+                        || (context.rooms().findRoom(roomId) == null && !hasAnyList()));
+    }
+
+    @Override
+    public RecoveryStatus getStatus() {
+        return new RecoveryStatus(
+                dataLoss, recovering, completeness.getUncomparedCount(), completeness.getIncompleteCount());
+    }
+
+    /** Makes the comparison cover every server, and wait as long as it progresses, on a sign of a loss that is no proof. */
+    public void suspectLoss() {
+        if (!lossSuspected) {
+            lossSuspected = true;
+            lastContactMillis = scheduler.getNow();
+            network.getPeers().stream().filter(Peer::isConnected).forEach(this::openComparison);
+        }
+        sweep.resumeSweep();
+        alarm.wakeNow();
+    }
+
+    public void handleConnected(Connection connection) {
+        Peer peer = connection.getPeer();
+        handlePeerChanged(peer);
+        if (lossSuspected
+                || comparisons.containsKey(peer)
+                || sweep.hasDialed(peer)
+                || getUptimeMillis() < START_PERIOD_MILLIS
+                || !hasAnyList()
+                || completeness.streamUncomparedMembers().anyMatch(members -> members.contains(peer.getName()))) {
+            openComparison(peer).advanceComparison(scheduler.getNow());
+            alarm.wakeNow();
+        }
+    }
+
+    /** Takes note of a server that may be new to the directory. */
+    public void handlePeerChanged(Peer peer) {
+        firstKnownMillis.putIfAbsent(peer, scheduler.getNow());
+        if ((lossSuspected || context.settings().isBehindNat()) && !sweep.hasDialed(peer)) {
+            sweep.resumeSweep();
+        }
+    }
+
+    /** Reacts to a peer that treats this server as a member of {@code roomId}, which it does not hold. */
+    public void handleUnknownRoom(Connection connection, RoomId roomId) {
+        openComparison(connection.getPeer()).handleUnknownRoom(roomId);
+        alarm.wakeAfter(WAITING_POLL_MILLIS);
+    }
+
+    /** Returns the cost. Throws {@link MalformedDataException} for a false proof. */
+    public long handleMessage(Connection connection, RecoveryMessage message) {
+        Peer peer = connection.getPeer();
+        return switch (message) {
+            case RoomListRequest request ->
+                lister.sendRoomList(
+                        connection, request, scheduler.getNow() - requireNonNull(firstKnownMillis.get(peer)));
+            case RoomProofRequest request -> lister.sendRoomProof(connection, request.roomId());
+            case RoomList page -> {
+                if (page.knownForMillis() > getUptimeMillis() && startedWithoutPeers && !hasAnyList()) {
+                    suspectLoss();
+                }
+                alarm.wakeNow();
+                yield openComparison(peer).handleRoomList(connection, page);
+            }
+            case RoomProof proof -> openComparison(peer).handleRoomProof(connection, proof);
+        };
+    }
+
+    boolean isLossSuspected() {
+        return lossSuspected;
+    }
+
+    boolean hasListed(Peer peer) {
+        PeerComparison comparison = comparisons.get(peer);
+        return comparison != null && comparison.isListed();
+    }
+
+    private long getUptimeMillis() {
+        return scheduler.getNow() - startMillis;
+    }
+
+    /** Returns until when clients wait for a connected {@code peer}. */
+    long getDeadlineMillis(Peer peer, long lastProgressMillis) {
+        return lossSuspected ? lastProgressMillis + STALL_TIMEOUT_MILLIS : getContactDeadlineMillis(peer);
+    }
+
+    /** Records the proven loss of {@code eventId}, and fetches it. */
+    void restoreRoom(Connection connection, RoomId roomId, EventId eventId) {
+        if (!recovering) {
+            LOG.warn(
+                    "{} holds events that this server signed and data_directory lacks: the disk is old or was wiped. Fetching rooms from the other servers",
+                    connection.getPeer().getName());
+            recovering = true;
+            dataLoss = dataLoss != null
+                    ? dataLoss
+                    : new DataLoss(DataLoss.Cause.MISSING_OWN_EVENTS, scheduler.getWallMillis());
+            dataLoss.writeTo(context.store());
+        }
+        completeness.recordMissingEvent(roomId, eventId);
+        network.fetchRoom(connection, roomId, eventId);
+        if (!lossSuspected || !waiting) {
+            suspectLoss();
+        }
+    }
+
+    private long getContactDeadlineMillis(Peer peer) {
+        return lastContactMillis
+                + CONTACT_TIMEOUT_MILLIS
+                + (long) CONTACT_ROUND_TRIPS * Math.min(peer.getRoundTripMillis(), MAX_ROUND_TRIP_MILLIS);
+    }
+
+    private boolean hasAnyList() {
+        return comparisons.values().stream().anyMatch(PeerComparison::isListed);
+    }
+
+    private PeerComparison openComparison(Peer peer) {
+        if (lossSuspected && waiting && !comparisons.containsKey(peer)) {
+            lastContactMillis = scheduler.getNow();
+        }
+        return comparisons.computeIfAbsent(peer, _ -> new PeerComparison(context, this, completeness, peer));
+    }
+
+    private void updateRecovery() {
+        long now = scheduler.getNow();
+        remainingWaitMillis += WAIT_MILLIS_PER_RESTORED_ROOM * completeness.removeArrivedEvents()
+                - (waiting ? now - lastUpdateMillis : 0);
+        lastUpdateMillis = now;
+        comparisons.values().forEach(comparison -> comparison.advanceComparison(now));
+        // Once clients have been answered, only an unrepaired loss makes them wait again.
+        waiting = (waiting || recovering) && remainingWaitMillis > 0 && (awaitsContact(now) || awaitsComparison(now));
+        if (recovering && !waiting && isComplete()) {
+            LOG.info("recovery finished: every shared room has been compared with another member");
+            recovering = false;
+            DataLoss.deleteFrom(context.store());
+        }
+        if (waiting
+                || comparisons.values().stream().anyMatch(PeerComparison::isActive)
+                || completeness.getIncompleteCount() > 0) {
+            alarm.wakeAfter(waiting ? WAITING_POLL_MILLIS : BACKGROUND_POLL_MILLIS);
+        }
+        releaseWaiters(now);
+    }
+
+    private boolean isComplete() {
+        return completeness.getUncomparedCount() + completeness.getIncompleteCount() == 0
+                && (hasAnyList() || startedWithoutPeers);
+    }
+
+    private boolean awaitsContact(long now) {
+        boolean expectsPeer = lossSuspected || completeness.getUncomparedCount() > 0 || !hasAnyList();
+        return (expectsPeer && now < lastContactMillis + CONTACT_TIMEOUT_MILLIS)
+                || sweep.streamPendingPeers().anyMatch(peer -> now < getContactDeadlineMillis(peer));
+    }
+
+    private boolean awaitsComparison(long now) {
+        return comparisons.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().isAwaited()
+                        && (lossSuspected || now < getContactDeadlineMillis(entry.getKey())));
+    }
+
+    private void releaseWaiters(long now) {
+        List<Waiter> current = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : current) {
+            boolean ready = isReady(waiter.roomId);
+            if (ready || now >= waiter.deadlineMillis) {
+                waiter.result.complete(ready);
+            } else {
+                waiters.add(waiter);
+            }
+        }
+    }
+}
