@@ -2,10 +2,12 @@ package org.dunmore.weft.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
@@ -75,12 +77,14 @@ public record ServerConfig(
     /**
      * The {@code [client]} table.
      *
+     * @param trustedProxies the peers whose {@code X-Forwarded-For} header names the client's address
      * @param tls null for plain HTTP
      */
     public record Client(
             InetSocketAddress listen,
             Registration registration,
             boolean rateLimit,
+            Set<InetAddress> trustedProxies,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
 
@@ -90,6 +94,7 @@ public record ServerConfig(
                     table.getListenAddress("listen", DEFAULT_LISTEN),
                     table.getEnum("registration", Registration.CLOSED),
                     table.getBoolean("rate_limit", true),
+                    table.getIpAddresses("trusted_proxies"),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),

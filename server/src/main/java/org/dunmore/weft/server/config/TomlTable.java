@@ -111,19 +111,17 @@ final class TomlTable {
 
     InetSocketAddress getListenAddress(String key, String defaultValue) {
         InetSocketAddress address = parseAddress(key, getString(key, defaultValue));
-        try {
-            return new InetSocketAddress(InetAddress.ofLiteral(address.getHostString()), address.getPort());
-        } catch (IllegalArgumentException e) {
-            throw createError(key, "expected an IP address, found \"" + address.getHostString() + "\"");
-        }
+        return new InetSocketAddress(parseIpAddress(key, address.getHostString()), address.getPort());
+    }
+
+    Set<InetAddress> getIpAddresses(String key) {
+        return getStrings(key, "127.0.0.1").stream()
+                .map(text -> parseIpAddress(key, text))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     List<String> getAddresses(String key) {
-        JsonNode array = getValue(
-                key,
-                value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
-                "a list such as [\"192.0.2.1:8448\"]");
-        List<String> addresses = array.valueStream().map(JsonNode::asString).toList();
+        List<String> addresses = getStrings(key, "192.0.2.1:8448");
         for (String text : addresses) {
             InetSocketAddress address = parseAddress(key, text);
             if (address.getPort() == 0 || Set.of("0.0.0.0", "::").contains(address.getHostString())) {
@@ -145,6 +143,22 @@ final class TomlTable {
 
     ConfigException createError(String key, String problem) {
         return new ConfigException(file + ": " + namePrefix + key + ": " + problem);
+    }
+
+    private List<String> getStrings(String key, String exampleElement) {
+        JsonNode array = getValue(
+                key,
+                value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
+                "a list such as [\"" + exampleElement + "\"]");
+        return array.valueStream().map(JsonNode::asString).toList();
+    }
+
+    private InetAddress parseIpAddress(String key, String text) {
+        try {
+            return InetAddress.ofLiteral(text);
+        } catch (IllegalArgumentException e) {
+            throw createError(key, "expected an IP address, found \"" + text + "\"");
+        }
     }
 
     private InetSocketAddress parseAddress(String key, String text) {

@@ -31,17 +31,17 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int MAX_PIPELINED_REQUESTS = 64;
-    /** A response up to this size fits in a socket buffer, so it is sent even above the limit on buffered bytes. */
-    private static final int SMALL_RESPONSE_BYTES = 16 << 10;
-    /** A connection may always buffer this much input, so that large requests cannot block ordinary ones. */
-    private static final int GUARANTEED_REQUEST_BYTES = 2 << 10;
     /** Netty's decoder never shrinks its line buffer, so a connection is closed after a longer head. */
     private static final int MAX_KEEP_ALIVE_HEAD_BYTES = 4 << 10;
 
     private static final long BUSY_RETRY_MILLIS = 1000;
 
+    final ClientShare share;
+    final InputThrottle throttle;
+
     private final HttpServer server;
     private final SocketChannel channel;
+    private final String addressId;
     private final Consumer<Response> responder = this::sendResponse;
 
     /** The complete requests behind the one in progress. */
@@ -56,8 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Exchange incoming;
     private long lastProgressNanos = System.nanoTime();
     private boolean awaitingHandler;
-    /** This connection's part of the server's buffered request bytes. */
-    private int bufferedBytes;
+    private long responseCount;
     /** An upper bound of the input that the decoder holds, such as an incomplete head. */
     private int undecodedBytes;
 
@@ -67,11 +66,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpConnection(HttpServer server, SocketChannel channel) {
         this.server = server;
         this.channel = channel;
+        addressId = ClientIds.fromAddress(channel.remoteAddress().getAddress());
+        share = new ClientShare(server, addressId, this::evictConnection);
+        throttle = new InputThrottle(this::scheduleTask, this::reserveDeferredInput);
     }
 
-    /** Returns a TLS handler whose incomplete record, of up to 16 KiB, counts as buffered input. */
+    /** Returns a TLS handler whose handshake and incomplete record, of up to 16 KiB, count toward the client's share. */
     SslHandler createTlsHandler(SslContext tls) {
-        return new SslHandler(tls.newEngine(channel.alloc())) {
+        return new SslHandler(tls.newEngine(channel.alloc()), this::scheduleTask) {
             private int reservedBytes;
 
             @Override
@@ -79,7 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 super.channelRead(context, input);
                 int previousBytes = reservedBytes;
                 reservedBytes = actualReadableBytes();
-                if (channel.isActive() && !reserveBytes(reservedBytes - previousBytes)) {
+                if (channel.isActive() && !share.tryReserveRequestBytes(reservedBytes - previousBytes)) {
                     HttpConnection.this.close();
                 }
             }
@@ -95,8 +97,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 int previousBytes = undecodedBytes;
                 undecodedBytes += latestReadBytes;
                 context.fireChannelRead(input);
-                if (channel.isActive() && !reserveBytes(undecodedBytes - previousBytes)) {
-                    close();
+                if (channel.isActive() && !share.tryReserveRequestBytes(undecodedBytes - previousBytes)) {
+                    refuseInput();
                 }
             }
         };
@@ -113,7 +115,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             startRequest(head, byteCount);
         }
         Exchange exchange = incoming;
-        if (exchange == null) {
+        if (exchange == null || !channel.isActive()) {
             return;
         }
         if (message.decoderResult().isFailure()) {
@@ -141,7 +143,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        reserveBytes(-bufferedBytes);
+        incoming = null;
         pipelinedExchanges.clear();
         if (awaitingHandler && disconnectListener != null) {
             disconnectListener.run();
@@ -167,11 +169,48 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Sockets.closeAtOnce(channel);
     }
 
+    /** Resets the connection, so that the kernel also discards its unsent bytes. */
+    private void evictConnection() {
+        if (unsentResponseBytes > 0) {
+            channel.config().setSoLinger(0);
+        }
+        close();
+    }
+
+    private void scheduleTask(Runnable task) {
+        share.execute(() -> closeOnFailure(task));
+    }
+
+    private boolean reserveDeferredInput(int byteCount) {
+        if (!inProgress && incoming == null) {
+            // A reverse proxy reuses a connection for other users than the last one.
+            share.setClientId(addressId);
+        }
+        boolean reserved = share.tryReserveRequestBytes(byteCount);
+        if (!reserved) {
+            refuseInput();
+        }
+        return reserved;
+    }
+
+    /** Closes the connection at once, after an error response if the socket takes one and no other is due. */
+    private void refuseInput() {
+        if (!inProgress && channel.isActive()) {
+            var _ = channel.writeAndFlush(server.encoder.encodeResponse(
+                    createBufferError("request").toResponse(), ResponseEncoder.Format.FINAL_ERROR, channel.alloc()));
+        }
+        close();
+    }
+
     private void startRequest(HttpRequest head, int headBytes) {
-        Exchange exchange = new Exchange(head, headBytes);
+        Request request = new Request(head, new byte[0], channel.remoteAddress().getAddress());
+        Exchange exchange = new Exchange(head, headBytes, request, server.router.identifyClient(request));
         incoming = exchange;
-        if (pipelinedExchanges.size() + 1 >= MAX_PIPELINED_REQUESTS || !reserveBytes(headBytes)) {
-            close();
+        if (!inProgress) {
+            share.setClientId(exchange.clientId);
+        }
+        if (pipelinedExchanges.size() + 1 >= MAX_PIPELINED_REQUESTS || !share.tryReserveRequestBytes(headBytes)) {
+            refuseInput();
         } else if (!inProgress) {
             lastProgressNanos = System.nanoTime();
             if (HttpUtil.is100ContinueExpected(head)) {
@@ -189,11 +228,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange.body.size() + length > server.limits.maxBodyBytes()) {
             exchange.refusal = MatrixException.createTooLargeError(
                     "the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
-        } else if (reserveBytes(length)) {
+        } else if (share.tryReserveRequestBytes(length)) {
             exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
         } else {
-            exchange.refusal =
-                    MatrixException.createLimitExceededError("the server's request buffer is full", BUSY_RETRY_MILLIS);
+            exchange.refusal = createBufferError("request");
         }
     }
 
@@ -207,14 +245,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void handleRequest(Exchange exchange) {
-        Request request = new Request(
-                exchange.head,
-                exchange.body.toByteArray(),
-                channel.remoteAddress().getAddress());
+        Request request = exchange.request;
+        share.setClientId(exchange.clientId);
         format = new ResponseEncoder.Format(
                 request.getResponseCoding(),
                 exchange.keepAlive,
-                !exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_0),
+                exchange.acceptsChunks,
                 request.getMethod().equals("HEAD"));
         inProgress = true;
         awaitingHandler = true;
@@ -224,54 +260,71 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else if (request.getMethod().equals("OPTIONS")) {
             sendResponse(ResponseEncoder.PREFLIGHT);
         } else {
-            server.router.routeRequest(request, responder);
-            // An immediate response may already have started the next request, which then has set its own listener.
-            if (awaitingHandler && disconnectListener == null) {
-                disconnectListener = request.getDisconnectListener();
-            }
+            request.setBody(exchange.body.toByteArray());
+            FairScheduler scheduler = server.scheduler;
+            String clientId = exchange.clientId;
+            request.setExecutor(task -> scheduler.appendTask(clientId, task));
+            scheduleTask(() -> runHandler(request));
+        }
+    }
+
+    private void runHandler(Request request) {
+        throttle.renewAllowance();
+        long previousResponseCount = responseCount;
+        server.router.routeRequest(request, responder);
+        if (responseCount != previousResponseCount) {
+            return;
+        }
+        disconnectListener = request.getDisconnectListener();
+        if (share.tryReserveRequestBytes(request.getRetainedBytes())) {
+            requestBytes += request.getRetainedBytes();
+        } else {
+            // The close cancels the handler through its disconnect listener.
+            inProgress = false;
+            refuseInput();
         }
     }
 
     private void sendResponse(Response handlerResponse) {
+        responseCount++;
         if (channel.isActive()) {
             closeOnFailure(() -> {
-                Response response = limitResponse(ResponseEncoder.compressIfAccepted(handlerResponse, format.coding()));
+                Response response =
+                        reserveResponse(ResponseEncoder.compressIfAccepted(handlerResponse, format.coding()));
                 Response.ChunkSource chunks = response.chunks();
                 writeWhenDurable(
                         () -> server.encoder.encodeResponse(response, format, channel.alloc()),
-                        response.body().length,
                         chunks == null || format.omitsBody() ? this::finishResponse : () -> sendChunk(chunks));
             });
         }
     }
 
-    private Response limitResponse(Response response) {
-        boolean refused = (response.chunks() != null || response.body().length > SMALL_RESPONSE_BYTES)
-                && server.bufferedResponseBytes > server.limits.maxBufferedResponseBytes();
-        return refused
-                ? MatrixException.createLimitExceededError("the server's response buffer is full", BUSY_RETRY_MILLIS)
-                        .toResponse()
-                : response;
+    /** Returns {@code response}, or an error if the client may not buffer it. */
+    private Response reserveResponse(Response response) {
+        Response.ChunkSource chunks = response.chunks();
+        return share.trySetResponseBytes(chunks == null ? response.body().length : chunks.estimateRetainedBytes())
+                ? response
+                : createBufferError("response").toResponse();
     }
 
     private void sendChunk(Response.ChunkSource chunks) {
-        Runnable task = () -> {
-            byte[] chunk = chunks.readChunk();
-            writeWhenDurable(
-                    () -> server.encoder.encodeChunk(chunk, format, channel.alloc()),
-                    chunk == null ? 0 : chunk.length,
-                    chunk == null ? this::finishResponse : () -> sendChunk(chunks));
-        };
         // One task a chunk: a fast reader must not keep the event loop from other work.
-        var _ = channel.eventLoop().schedule(() -> closeOnFailure(task), 1, TimeUnit.NANOSECONDS);
+        scheduleTask(() -> {
+            byte[] chunk = chunks.readChunk();
+            if (chunk == null || share.trySetResponseBytes(Math.max(chunk.length, chunks.estimateRetainedBytes()))) {
+                writeWhenDurable(
+                        () -> server.encoder.encodeChunk(chunk, format, channel.alloc()),
+                        chunk == null ? this::finishResponse : () -> sendChunk(chunks));
+            } else {
+                close();
+            }
+        });
     }
 
-    private void writeWhenDurable(Supplier<ByteBuf> encoder, int byteCount, Runnable continuation) {
-        server.bufferedResponseBytes += byteCount;
+    private void writeWhenDurable(Supplier<ByteBuf> encoder, Runnable continuation) {
         var _ = server.commitGate.awaitDurable().whenComplete((_, failure) -> {
-            server.bufferedResponseBytes -= byteCount;
-            if (failure == null) {
-                closeOnFailure(() -> writeMessage(encoder.get(), byteCount, continuation));
+            if (failure == null && channel.isActive()) {
+                closeOnFailure(() -> writeMessage(encoder.get(), continuation));
             } else {
                 // The client retries a request that it never saw confirmed.
                 close();
@@ -279,15 +332,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
     }
 
-    private void writeMessage(ByteBuf message, int byteCount, Runnable continuation) {
+    private void writeMessage(ByteBuf message, Runnable continuation) {
         awaitingHandler = false;
         disconnectListener = null;
         lastProgressNanos = System.nanoTime();
-        unsentResponseBytes = byteCount;
-        server.bufferedResponseBytes += byteCount;
+        unsentResponseBytes = message.readableBytes();
         channel.writeAndFlush(message).addListener(outcome -> {
             unsentResponseBytes = 0;
-            server.bufferedResponseBytes -= byteCount;
             if (outcome.isSuccess() && channel.isActive()) {
                 continuation.run();
             } else {
@@ -299,7 +350,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void finishResponse() {
         // A closing connection stays in progress, so that it starts no further request.
         inProgress = !format.keepAlive();
-        reserveBytes(-requestBytes);
+        share.tryReserveRequestBytes(-requestBytes);
+        share.trySetResponseBytes(0);
         lastProgressNanos = System.nanoTime();
         if (!format.keepAlive()) {
             var _ = channel.close();
@@ -317,16 +369,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** Returns false if the bytes do not fit. A negative {@code byteCount} releases bytes. */
-    private boolean reserveBytes(int byteCount) {
-        if (byteCount > 0
-                && bufferedBytes + byteCount > GUARANTEED_REQUEST_BYTES
-                && server.bufferedRequestBytes + byteCount > server.limits.maxBufferedRequestBytes()) {
-            return false;
-        }
-        server.bufferedRequestBytes += byteCount;
-        bufferedBytes += byteCount;
-        return true;
+    private static MatrixException createBufferError(String bufferName) {
+        return MatrixException.createLimitExceededError(
+                "the server's " + bufferName + " buffer is full, and this client holds the most", BUSY_RETRY_MILLIS);
     }
 
     /** Returns the size of {@code message} without line ends and chunk framing. */
@@ -340,17 +385,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A request, from its first byte until its handler starts. */
     private static final class Exchange {
         final int headBytes;
-        final HttpRequest head;
+        final Request request;
+        final String clientId;
+        final boolean acceptsChunks;
         final ByteWriter body = new ByteWriter(0);
         boolean keepAlive;
 
         @Nullable
         MatrixException refusal;
 
-        Exchange(HttpRequest head, int headBytes) {
+        Exchange(HttpRequest head, int headBytes, Request request, String clientId) {
             this.headBytes = headBytes;
-            this.head = head;
-
+            this.request = request;
+            this.clientId = clientId;
+            acceptsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
             keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
                     && head.protocolVersion().isKeepAliveDefault()
                     && HttpUtil.isKeepAlive(head);

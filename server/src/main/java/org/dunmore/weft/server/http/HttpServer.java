@@ -5,15 +5,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,22 +24,30 @@ public final class HttpServer {
 
     private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
 
+    /** With many waiting clients, requests get about as much of one iteration of the loop as a heal does. */
+    private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
     final Router router;
     final CommitGate commitGate;
     final HttpLimits limits;
     final ResponseEncoder encoder = new ResponseEncoder();
-    long bufferedRequestBytes;
-    long bufferedResponseBytes;
+    final FairScheduler scheduler;
+    final FairPool connectionPool;
+    final FairPool requestPool;
+    final FairPool responsePool;
 
     private final EventLoop eventLoop;
-    private final Map<InetAddress, SequencedSet<HttpConnection>> connectionsByAddress = new HashMap<>();
-    private int connectionCount;
+    private final Set<HttpConnection> connections = new HashSet<>();
 
     public HttpServer(EventLoop eventLoop, CommitGate commitGate, Router router, HttpLimits limits) {
         this.eventLoop = eventLoop;
         this.commitGate = commitGate;
         this.router = router;
         this.limits = limits;
+        scheduler = new FairScheduler(eventLoop, MAX_TURN_NANOS, _ -> 0);
+        connectionPool = new FairPool(limits.maxConnections());
+        requestPool = new FairPool(limits.maxBufferedRequestBytes());
+        responsePool = new FairPool(limits.maxBufferedResponseBytes());
     }
 
     /**
@@ -57,7 +59,7 @@ public final class HttpServer {
     public CompletableFuture<InetSocketAddress> bindListener(InetSocketAddress address, @Nullable SslContext tls) {
         long intervalMillis = limits.timeoutMillis() / TIMEOUT_CHECKS_PER_TIMEOUT;
         var _ = eventLoop.scheduleWithFixedDelay(
-                () -> listConnections().forEach(HttpConnection::closeIfTimedOut),
+                () -> List.copyOf(connections).forEach(HttpConnection::closeIfTimedOut),
                 intervalMillis,
                 intervalMillis,
                 TimeUnit.MILLISECONDS);
@@ -66,55 +68,28 @@ public final class HttpServer {
 
     /** Returns the number of open connections. Call it on the event loop. */
     public int getConnectionCount() {
-        return connectionCount;
+        return connections.size();
     }
 
     private void acceptConnection(SocketChannel channel, @Nullable SslContext tls) {
-        InetAddress address = channel.remoteAddress().getAddress();
-        if (connectionCount >= limits.maxConnections() && !evictConnection(address)) {
-            var _ = channel.close();
+        HttpConnection connection = new HttpConnection(this, channel);
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> {
+            connections.remove(connection);
+            connection.share.close();
+        });
+        if (!connection.share.tryReserveConnection()) {
+            connection.close();
             return;
         }
 
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES);
-        HttpConnection connection = new HttpConnection(this, channel);
-        connectionsByAddress
-                .computeIfAbsent(address, _ -> new LinkedHashSet<>())
-                .add(connection);
-        connectionCount++;
-        channel.closeFuture().addListener(_ -> removeConnection(address, connection));
+        channel.pipeline().addLast(connection.throttle);
         if (tls != null) {
             channel.pipeline().addLast(connection.createTlsHandler(tls));
         }
         channel.pipeline().addLast(connection.createInputCounter(), new HttpRequestDecoder(decoderConfig), connection);
-    }
-
-    /**
-     * Closes the oldest connection of the address that has the most, if {@code newAddress} then still has no more than
-     * it. A fixed limit for each address would instead restrict the many clients behind one NAT or reverse proxy.
-     */
-    private boolean evictConnection(InetAddress newAddress) {
-        SequencedSet<HttpConnection> largest =
-                Collections.max(connectionsByAddress.values(), Comparator.comparingInt(Set::size));
-        Set<HttpConnection> own = connectionsByAddress.get(newAddress);
-        if ((own == null ? 0 : own.size()) + 1 >= largest.size()) {
-            return false;
-        }
-        largest.getFirst().close();
-        return true;
-    }
-
-    private void removeConnection(InetAddress address, HttpConnection connection) {
-        connectionCount--;
-        connectionsByAddress.computeIfPresent(address, (_, connections) -> {
-            connections.remove(connection);
-            return connections.isEmpty() ? null : connections;
-        });
-    }
-
-    private List<HttpConnection> listConnections() {
-        return connectionsByAddress.values().stream().flatMap(Set::stream).toList();
     }
 }

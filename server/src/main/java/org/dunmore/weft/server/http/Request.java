@@ -7,9 +7,12 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -24,13 +27,14 @@ public final class Request {
     private final String method;
     private final String uri;
     private final ContentCoding coding;
-    private final byte[] body;
+    private byte[] body;
     private final InetAddress remoteAddress;
     private final HttpHeaders headers;
     private @Nullable QueryStringDecoder decodedUri;
     private Map<String, String> pathParameters = Map.of();
     private Runnable disconnectListener = () -> {};
     private int retainedBytes;
+    private Executor executor = Runnable::run;
 
     public Request(HttpRequest head, byte[] body, InetAddress remoteAddress) {
         method = head.method().name();
@@ -122,8 +126,28 @@ public final class Request {
         return body;
     }
 
-    public InetAddress getRemoteAddress() {
-        return remoteAddress;
+    /**
+     * Returns a key for the client's IPv4 address or IPv6 prefix. Each of {@code trustedProxies} appends its peer to
+     * {@code X-Forwarded-For}, so the client is the last address there that is not one of them.
+     */
+    public String getAddressId(Set<InetAddress> trustedProxies) {
+        InetAddress address = remoteAddress;
+        if (trustedProxies.contains(address)) {
+            String[] hops = String.join(",", headers.getAll("x-forwarded-for")).split(",", -1);
+            for (int i = hops.length - 1; i >= 0 && trustedProxies.contains(address); i--) {
+                InetAddress hop = NetUtil.createInetAddressFromIpAddressString(hops[i].strip());
+                if (hop == null) {
+                    break;
+                }
+                address = hop;
+            }
+        }
+        return ClientIds.fromAddress(address);
+    }
+
+    /** Returns an executor whose tasks run on the event loop in this client's share of time, even after a disconnect. */
+    public Executor getExecutor() {
+        return executor;
     }
 
     /** Sets the callback that runs if the connection closes before the response. Call it before the handler returns. */
@@ -145,6 +169,14 @@ public final class Request {
 
     Runnable getDisconnectListener() {
         return disconnectListener;
+    }
+
+    void setBody(byte[] newBody) {
+        body = newBody;
+    }
+
+    void setExecutor(Executor newExecutor) {
+        executor = newExecutor;
     }
 
     void setPathParameters(Map<String, String> parameters) {

@@ -65,5 +65,10 @@ public record Response(
     public interface ChunkSource {
         /** Returns the next chunk, or null at the end of the body. */
         byte @Nullable [] readChunk();
+
+        /** Returns the most memory that this source and one of its chunks take. It is reserved before the head is sent. */
+        default int estimateRetainedBytes() {
+            return 128 << 10;
+        }
     }
 }

@@ -26,7 +26,10 @@ final class ResponseEncoder {
     private final ByteWriter head = new ByteWriter();
 
     /** What a request determines about the form of its response. */
-    record Format(ContentCoding coding, boolean keepAlive, boolean acceptsChunks, boolean omitsBody) {}
+    record Format(ContentCoding coding, boolean keepAlive, boolean acceptsChunks, boolean omitsBody) {
+        /** For an error that ends the connection, whatever its request. */
+        static final Format FINAL_ERROR = new Format(ContentCoding.IDENTITY, false, false, false);
+    }
 
     static Response compressIfAccepted(Response response, ContentCoding coding) {
         if (response.coding() == coding || response.body().length < MIN_COMPRESSED_BYTES) {

@@ -7,6 +7,7 @@ import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,6 +27,7 @@ public final class Router {
 
     private final PathNode root = new PathNode();
     private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
+    private Function<Request, String> clientIdentifier = request -> request.getAddressId(Set.of());
 
     public Router addRoute(String method, String pattern, Handler handler) {
         return addAsyncRoute(
@@ -56,6 +58,18 @@ public final class Router {
     /** Sets the function that turns the handlers' other exceptions into a {@link MatrixException}, where one applies. */
     public void setExceptionMapper(Function<Throwable, Throwable> mapper) {
         exceptionMapper = mapper;
+    }
+
+    /**
+     * Sets the function that returns the user ID of a request, or its {@link Request#getAddressId} if it has no valid
+     * login. It is called before the body arrives.
+     */
+    public void setClientIdentifier(Function<Request, String> identifier) {
+        clientIdentifier = identifier;
+    }
+
+    String identifyClient(Request request) {
+        return clientIdentifier.apply(request);
     }
 
     /** Runs the matching handler, and passes exactly one response to {@code responder}. It does not retain the request. */

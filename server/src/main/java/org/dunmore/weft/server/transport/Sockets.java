@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
 
 /** Creates the event loop and its listening sockets. */
 public final class Sockets {
+    /** With Netty's default of 16, a new connection waits behind a burst of others for hundreds of busy iterations. */
+    private static final int MAX_ACCEPTS_PER_POLL = 1024;
+
     private Sockets() {}
 
     public static EventLoop createEventLoop() {
@@ -53,6 +57,9 @@ public final class Sockets {
                 .group(eventLoop)
                 .channelFactory(EpollServerSocketChannel::new)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

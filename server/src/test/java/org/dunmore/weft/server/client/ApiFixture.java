@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -70,7 +71,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     void restartServer(ServerConfig.Registration registration, boolean rateLimit) {
         Path unusedPath = Path.of("unused");
         ServerConfig.Client client = new ServerConfig.Client(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, null);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, Set.of(), null);
         ServerConfig config = new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
         api = new ClientApi(new ServerContext(

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -22,10 +24,15 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -35,6 +42,7 @@ import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.Sockets;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -69,6 +77,12 @@ class HttpServerTest implements CommitGate {
         return true;
     }
 
+    @BeforeEach
+    void identifyUsersByHeader() {
+        router.setClientIdentifier(
+                request -> Objects.requireNonNullElse(request.findHeader("user"), request.getAddressId(Set.of())));
+    }
+
     @AfterEach
     void stopServer() {
         Sockets.stopEventLoop(eventLoop);
@@ -100,8 +114,8 @@ class HttpServerTest implements CommitGate {
     void responseWaitsForDurability() throws Exception {
         durability = new CompletableFuture<>();
         startServer(LIMITS);
-        try (Socket socket = sendRequest("PUT /echo/saved HTTP/1.0\r\n\r\n")) {
-            waitUntil(() -> server.bufferedResponseBytes > 0);
+        try (Socket socket = sendRequest("PUT /echo/" + "x".repeat(2000) + "saved HTTP/1.0\r\n\r\n")) {
+            waitUntil(() -> server.responsePool.getUsedAmount() > 0);
             assertThat(socket.getInputStream().available()).isZero();
             eventLoop.execute(() -> durability.complete(null));
             assertThat(readText(socket)).endsWith("saved");
@@ -127,27 +141,42 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
-    void incompleteBodiesShareOneLimitThatSmallRequestsBypass() throws Exception {
-        startServer(new HttpLimits(4, 10_000, 10_000, 1000, 60_000));
-        String request = "PUT /echo/a HTTP/1.0\r\ncontent-length: 3000\r\n\r\n" + "x".repeat(3000);
-        try (Socket _ = sendRequest("PUT /echo/a HTTP/1.1\r\ncontent-length: 10000\r\n\r\n" + "x".repeat(9900))) {
-            waitUntil(() -> server.bufferedRequestBytes >= 9900);
-            assertThat(exchangeMessages(request)).contains(" 429 ", "retry-after: 1");
-            assertThat(exchangeMessages("PUT /echo/a HTTP/1.0\r\ncontent-length: 1000\r\n\r\n" + "x".repeat(1000)))
+    void fullRequestBufferRefusesTheLargestUserAndEvictsItForAnother() throws Exception {
+        startServer(new HttpLimits(4, 10_000, 6000, 1000, 60_000));
+        String request = "PUT /echo/a HTTP/1.0\r\nuser: %s\r\ncontent-length: %d\r\n\r\n%s";
+        try (Socket upload = sendRequest(request.formatted("@a", 10_000, "x".repeat(7900)))) {
+            waitUntil(() -> server.requestPool.getUsedAmount() >= 5800);
+            assertThat(exchangeMessages(request.formatted("@a", 3000, "x".repeat(3000))))
+                    .contains(" 429 ", "retry-after: 1");
+            assertThat(exchangeMessages(request.formatted("@a", 1000, "x".repeat(1000))))
                     .contains(" 200 ");
+            assertThat(exchangeMessages(request.formatted("@b", 3000, "x".repeat(3000))))
+                    .contains(" 200 ");
+            assertThat(readText(upload)).isEmpty();
         }
-        waitUntil(() -> server.bufferedRequestBytes == 0);
-        assertThat(exchangeMessages(request)).contains(" 200 ");
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
     }
 
     @Test
-    void incompleteHeadsCountTowardTheLimit() throws Exception {
-        startServer(new HttpLimits(4, 1000, 10_000, 1000, 60_000));
-        try (Socket _ = sendRequest("GET /" + "x".repeat(9000))) {
-            waitUntil(() -> server.bufferedRequestBytes >= 9000);
-            assertThat(exchangeMessages("GET /" + "x".repeat(3000))).isEmpty();
+    void incompleteHeadIsEvictedForANewRequestFromTheSameAddress() throws Exception {
+        startServer(new HttpLimits(4, 1000, 6000, 1000, 60_000));
+        try (Socket incomplete = sendRequest("GET /" + "x".repeat(8000))) {
+            waitUntil(() -> server.requestPool.getUsedAmount() >= 5900);
+            assertThat(exchangeMessages("GET /echo/literal?" + "x".repeat(3000) + " HTTP/1.0\r\n\r\n"))
+                    .endsWith("literal");
+            assertThat(readText(incomplete)).isEmpty();
         }
-        waitUntil(() -> server.bufferedRequestBytes == 0);
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
+    }
+
+    @Test
+    void largeBodiesArriveWholeAndInOrder() throws Exception {
+        startServer(HttpLimits.DEFAULT);
+        String body = IntStream.range(0, 40_000).mapToObj(Integer::toString).collect(Collectors.joining());
+        String request = "PUT /echo/%s HTTP/1.%d\r\ncontent-length: " + body.length() + "\r\n\r\n" + body;
+        assertThat(exchangeMessages(request.formatted("a", 1) + request.formatted("b", 0)))
+                .containsSubsequence("a" + body, "b" + body);
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
     }
 
     @Test
@@ -160,7 +189,7 @@ class HttpServerTest implements CommitGate {
                     assertThat(next).isNotNegative();
                 }
             }
-            waitUntil(() -> server.bufferedRequestBytes < 100);
+            waitUntil(() -> server.requestPool.getUsedAmount() < 100);
             socket.getOutputStream()
                     .write(("GET /echo/literal?" + "x".repeat(5000) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
             assertThat(readText(socket)).contains("connection: close").endsWith("literal");
@@ -168,42 +197,97 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
-    void unreadResponsesShareOneLimit() throws Exception {
+    void fullResponseBufferRefusesTheLargestUserAndEvictsItForAnother() throws Exception {
         startServer(LIMITS);
-        try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\n\r\n")) {
-            waitUntil(() -> server.bufferedResponseBytes > 0);
-            assertThat(exchangeMessages("GET /bytes?count=100000 HTTP/1.0\r\n\r\n"))
+        String request = "GET /bytes?count=%d HTTP/1.0\r\nuser: %s\r\n\r\n";
+        try (Socket unread = sendRequest(request.formatted(LARGE_BODY_BYTES, "@a"))) {
+            waitUntil(() -> server.responsePool.getUsedAmount() > 0);
+            assertThat(exchangeMessages(request.formatted(100_000, "@a"))).contains(" 429 ");
+            assertThat(exchangeMessages(request.formatted(100, "@a"))).contains(" 200 ");
+            assertThat(exchangeMessages(request.formatted(LARGE_BODY_BYTES, "@b")))
                     .contains(" 429 ");
-            assertThat(exchangeMessages("GET /echo/literal HTTP/1.0\r\n\r\n")).contains(" 200 ");
+            assertThat(exchangeMessages(request.formatted(100_000, "@b"))).contains(" 200 ");
+            assertThatThrownBy(() -> readText(unread)).isInstanceOf(SocketException.class);
         }
-        waitUntil(() -> server.bufferedResponseBytes == 0);
+        waitUntil(() -> server.responsePool.getUsedAmount() == 0);
     }
 
     @Test
-    void connectionAboveTheLimitIsClosed() throws Exception {
-        startServer(new HttpLimits(1, 1000, 1000, 1000, 60_000));
-        try (Socket _ = sendRequest("")) {
-            waitUntil(() -> server.getConnectionCount() == 1);
-            assertThat(exchangeMessages("")).isEmpty();
+    void newConnectionEvictsTheOldestOfTheUserWithTheMost() throws Exception {
+        AtomicInteger pollCount = new AtomicInteger();
+        router.addAsyncRoute("GET", "/poll", request -> {
+            pollCount.incrementAndGet();
+            request.setDisconnectListener(pollCount::decrementAndGet);
+            return new CompletableFuture<>();
+        });
+        startServer(new HttpLimits(3, 1000, 1000, 1000, 60_000));
+        String request = "GET /poll HTTP/1.1\r\nuser: %s\r\n\r\n";
+        try (Socket _ = sendRequest(request.formatted("@a"));
+                Socket evicted = sendRequest(request.formatted("@b"))) {
+            waitUntil(() -> pollCount.get() == 2);
+            try (Socket _ = sendRequest(request.formatted("@b"))) {
+                waitUntil(() -> pollCount.get() == 3);
+                assertThat(exchangeMessages("GET /echo/literal HTTP/1.0\r\n\r\n"))
+                        .endsWith("literal");
+                assertThat(readText(evicted)).isEmpty();
+                waitUntil(() -> pollCount.get() == 2);
+            }
         }
+        waitUntil(() -> server.getConnectionCount() == 0 && server.connectionPool.getUsedAmount() == 0);
     }
 
     @Test
     void oneAddressCannotExcludeAnotherFromTheConnections() throws Exception {
         startServer(new HttpLimits(2, 1000, 1000, 1000, 60_000));
-        try (Socket oldest = sendRequest("");
-                Socket _ = sendRequest("")) {
+        try (Socket other = new Socket(address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0);
+                Socket idle = sendRequest("")) {
             waitUntil(() -> server.getConnectionCount() == 2);
-            assertThat(exchangeMessages("")).isEmpty();
-            try (Socket other =
-                    new Socket(address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
-                assertThat(readText(oldest)).isEmpty();
-                assertThat(exchangeMessages("")).isEmpty();
-                other.getOutputStream().write("GET /echo/literal HTTP/1.0\r\n\r\n".getBytes(UTF_8));
-                assertThat(readText(other)).endsWith("literal");
-            }
+            assertThat(exchangeMessages("GET /echo/literal HTTP/1.0\r\n\r\n")).endsWith("literal");
+            assertThat(readText(idle)).isEmpty();
+            other.getOutputStream().write("GET /echo/literal HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+            assertThat(readText(other)).endsWith("literal");
         }
-        waitUntil(() -> server.getConnectionCount() == 0);
+    }
+
+    @Test
+    void heapOfAWaitingHandlerCountsAsBufferedInput() throws Exception {
+        AtomicInteger cancelCount = new AtomicInteger();
+        router.addAsyncRoute("GET", "/poll", request -> {
+            request.addRetainedBytes(150_000);
+            request.setDisconnectListener(cancelCount::incrementAndGet);
+            return new CompletableFuture<>();
+        });
+        startServer(LIMITS);
+        String request = "GET /poll HTTP/1.1\r\nuser: @a\r\n\r\n";
+        try (Socket _ = sendRequest(request)) {
+            waitUntil(() -> server.requestPool.getUsedAmount() > 0);
+            assertThat(exchangeMessages(request)).contains(" 429 ");
+            waitUntil(() -> cancelCount.get() == 1);
+        }
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
+    }
+
+    @Test
+    void onlyATrustedProxyNamesTheClientAddress() throws IOException {
+        router.addRoute(
+                "GET",
+                "/address",
+                request -> createText(request.getAddressId(Set.of(
+                        InetAddress.ofLiteral(request.getQueryParameter("proxy")),
+                        InetAddress.ofLiteral("192.0.2.9")))));
+        startServer(LIMITS);
+        String request = "GET /address?proxy=%s HTTP/1.0\r\nx-forwarded-for: %s\r\n\r\n";
+        assertThat(exchangeMessages(request.formatted("127.0.0.2", "192.0.2.1")))
+                .endsWith("\n127.0.0.1");
+        Map.of(
+                        "192.0.2.1, 192.0.2.2", "192.0.2.2",
+                        "192.0.2.1\r\nx-forwarded-for: 192.0.2.3, 192.0.2.9", "192.0.2.3",
+                        "192.0.2.1, unknown", "127.0.0.1",
+                        "", "127.0.0.1",
+                        "2001:db8:0:1::7", "20010db800000001")
+                .forEach((header, expectedId) -> assertThat(
+                                assertDoesNotThrow(() -> exchangeMessages(request.formatted("127.0.0.1", header))))
+                        .endsWith("\n" + expectedId));
     }
 
     @Test
@@ -274,7 +358,7 @@ class HttpServerTest implements CommitGate {
                 }));
         startServer(LIMITS);
         try (Socket socket = sendRequest("GET /stream HTTP/1.1\r\nconnection: close\r\n\r\n")) {
-            waitUntil(() -> server.bufferedResponseBytes > 0);
+            waitUntil(() -> server.responsePool.getUsedAmount() > 0);
             assertThat(chunkCount.get()).isLessThan(500);
             String response = readText(socket);
             assertThat(response.length()).isGreaterThan(500 * 65_536);
@@ -310,9 +394,10 @@ class HttpServerTest implements CommitGate {
         assertThat(exchangeMessages("GET /stream HTTP/1.0\r\n\r\n"))
                 .endsWith("\r\n\r\nonetwo")
                 .doesNotContain("chunked");
-        try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\n\r\n")) {
-            waitUntil(() -> server.bufferedResponseBytes > 0);
-            assertThat(exchangeMessages("GET /stream HTTP/1.0\r\n\r\n")).contains(" 429 ");
+        try (Socket _ = sendRequest("GET /bytes?count=" + LARGE_BODY_BYTES + " HTTP/1.1\r\nuser: @a\r\n\r\n")) {
+            waitUntil(() -> server.responsePool.getUsedAmount() > 0);
+            assertThat(exchangeMessages("GET /stream HTTP/1.0\r\nuser: @a\r\n\r\n"))
+                    .contains(" 429 ");
         }
     }
 
@@ -342,16 +427,16 @@ class HttpServerTest implements CommitGate {
 
     @Test
     void incompleteTlsRecordsCountTowardTheLimit() throws Exception {
-        startTlsServer(new HttpLimits(4, 1000, 10_000, 1000, 60_000));
+        startTlsServer(new HttpLimits(4, 1000, 6000, 1000, 60_000));
         String recordHeader = new String(HexFormat.of().parseHex("1603034000"), UTF_8);
-        try (Socket _ = sendRequest(recordHeader + "x".repeat(9000))) {
-            waitUntil(() -> server.bufferedRequestBytes >= 9000);
-            try (Socket socket = sendRequest(recordHeader + "x".repeat(3000))) {
-                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        try (Socket larger = sendRequest(recordHeader + "x".repeat(8000))) {
+            waitUntil(() -> server.requestPool.getUsedAmount() >= 5900);
+            try (Socket _ = sendRequest(recordHeader + "x".repeat(3000))) {
+                assertThat(larger.getInputStream().read()).isEqualTo(-1);
                 assertThat(eventLoop.submit(server::getConnectionCount).get()).isEqualTo(1);
             }
         }
-        waitUntil(() -> server.bufferedRequestBytes == 0);
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
     }
 
     private void startTlsServer(HttpLimits limits) throws Exception {

@@ -103,7 +103,8 @@ public final class LoginEndpoints {
     }
 
     private CompletableFuture<Response> logIn(Request request) {
-        addressLimiter.acquirePermit(request.getRemoteAddress().getHostAddress());
+        addressLimiter.acquirePermit(
+                request.getAddressId(context.config().client().trustedProxies()));
         JsonFields body = JsonFields.parseBody(request);
         if (!body.getString("type").equals(PASSWORD_TYPE)) {
             throw new MatrixException(400, "M_UNKNOWN", "type must be " + PASSWORD_TYPE);
@@ -131,7 +132,7 @@ public final class LoginEndpoints {
 
     private CompletableFuture<Boolean> verifyPassword(Request request, String userId, JsonFields credentials) {
         String password = credentials.getString("password");
-        String addressKey = request.getRemoteAddress().getHostAddress() + " " + userId;
+        String addressKey = request.getAddressId(context.config().client().trustedProxies()) + " " + userId;
         addressFailureLimiter.acquirePermit(addressKey);
         userFailureLimiter.acquirePermit(userId);
         return accounts.verifyPassword(userId, password).thenApply(matches -> {

@@ -100,6 +100,7 @@ public final class RegistrationEndpoints {
             throw MatrixException.createForbiddenError(
                     "registration is closed; ask the server's operator for an account");
         }
-        addressLimiter.acquirePermit(request.getRemoteAddress().getHostAddress());
+        addressLimiter.acquirePermit(
+                request.getAddressId(context.config().client().trustedProxies()));
     }
 }

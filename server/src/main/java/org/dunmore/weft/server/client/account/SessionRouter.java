@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.account;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.dunmore.weft.server.ServerContext;
@@ -16,11 +18,18 @@ public final class SessionRouter {
 
     private static final int WRITE_BURST_COUNT = 100;
     private static final long WRITE_INTERVAL_MILLIS = 100;
+    private static final int BULK_EVENT_BURST_COUNT = 3000;
+
+    /** Bounds one user's part of the server's pending joins and queries, which a disconnect does not cancel. */
+    private static final int MAX_PENDING_REQUESTS_PER_ROUTE = 32;
+
+    private static final long BUSY_RETRY_MILLIS = 1000;
 
     private final ServerContext context;
     private final Router router;
     private final Devices devices;
     private final RateLimiter writeLimiter;
+    private final RateLimiter bulkEventLimiter;
 
     public SessionRouter(ServerContext context, Router router, Devices devices) {
         this.context = context;
@@ -28,6 +37,12 @@ public final class SessionRouter {
         this.devices = devices;
         writeLimiter =
                 new RateLimiter(context, "write requests by this user", WRITE_BURST_COUNT, WRITE_INTERVAL_MILLIS);
+        bulkEventLimiter = new RateLimiter(
+                context,
+                "events from this user's name changes and new rooms",
+                BULK_EVENT_BURST_COUNT,
+                WRITE_INTERVAL_MILLIS);
+        router.setClientIdentifier(this::identifyClient);
     }
 
     /** Returns the underlying router, for endpoints without authentication. */
@@ -51,8 +66,23 @@ public final class SessionRouter {
 
     public void addAsyncRoute(
             String method, String pattern, BiFunction<Request, Session, CompletableFuture<Response>> handler) {
-        router.addAsyncRoute(
-                method, PREFIX + pattern, request -> handler.apply(request, devices.authenticateRequest(request)));
+        Map<String, Integer> pendingCountsByUser = new HashMap<>();
+        router.addAsyncRoute(method, PREFIX + pattern, request -> {
+            Session session = devices.authenticateRequest(request);
+            String userId = session.userId();
+            if (pendingCountsByUser.getOrDefault(userId, 0) >= MAX_PENDING_REQUESTS_PER_ROUTE) {
+                throw MatrixException.createLimitExceededError(
+                        "the user has " + MAX_PENDING_REQUESTS_PER_ROUTE + " waiting requests to this endpoint",
+                        BUSY_RETRY_MILLIS);
+            }
+            CompletableFuture<Response> response = handler.apply(request, session);
+            if (!response.isDone() && context.config().client().rateLimit()) {
+                pendingCountsByUser.merge(userId, 1, Integer::sum);
+                var _ = response.whenComplete((_, _) ->
+                        pendingCountsByUser.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1));
+            }
+            return response;
+        });
     }
 
     /** Adds an endpoint that runs after {@link #admitWrite}. */
@@ -72,6 +102,21 @@ public final class SessionRouter {
     public void admitWrite(Session session) {
         ClientErrors.requireStorage(context);
         writeLimiter.acquirePermit(session.userId());
+    }
+
+    /** Throws {@link MatrixException} unless the user may write {@code eventCount} events with one request. */
+    public void admitBulkEvents(Session session, int eventCount) {
+        if (eventCount > 0) {
+            bulkEventLimiter.acquirePermits(session.userId(), eventCount);
+        }
+    }
+
+    private String identifyClient(Request request) {
+        try {
+            return devices.authenticateRequest(request).userId();
+        } catch (MatrixException _) {
+            return request.getAddressId(context.config().client().trustedProxies());
+        }
     }
 
     /** Returns the path parameter {@code userId}, which must be the session's user. */

@@ -1,10 +1,11 @@
 package org.dunmore.weft.server.client.common;
 
 import java.util.Map;
+import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
 
-/** A token bucket for each key. It permits everything if the configuration has {@code rate_limit = false}. */
+/** A {@link TokenBucket} for each key. It permits everything if the configuration has {@code rate_limit = false}. */
 public final class RateLimiter {
     private static final int MAX_KEYS = 16_384;
 
@@ -12,8 +13,7 @@ public final class RateLimiter {
     private final String description;
     private final int burstCount;
     private final long intervalMillis;
-    /** The monotonic time at which each bucket is full again. */
-    private final Map<String, Long> fullAtMillis = new LruMap<>(MAX_KEYS);
+    private final Map<String, TokenBucket> buckets = new LruMap<>(MAX_KEYS);
 
     /** Permits {@code burstCount} requests at once, and then one every {@code intervalMillis}. */
     public RateLimiter(ServerContext context, String description, int burstCount, long intervalMillis) {
@@ -25,19 +25,27 @@ public final class RateLimiter {
 
     /** Takes a permit, or throws {@link MatrixException} with the time until the next one. */
     public void acquirePermit(String key) {
+        acquirePermits(key, 1);
+    }
+
+    /** Like {@link #acquirePermit}, but one available permit suffices for {@code permitCount}. The rest is a debt. */
+    public void acquirePermits(String key, int permitCount) {
         if (!context.config().client().rateLimit()) {
             return;
         }
+        TokenBucket bucket = buckets.computeIfAbsent(key, _ -> new TokenBucket(1000.0 / intervalMillis, burstCount));
         long nowMillis = context.time().getMonotonicMillis();
-        long newFullAtMillis = Math.max(nowMillis, fullAtMillis.getOrDefault(key, 0L)) + intervalMillis;
-        long retryAfterMillis = newFullAtMillis - nowMillis - burstCount * intervalMillis;
+        long retryAfterMillis = bucket.getAvailableMillis(nowMillis) - nowMillis;
         if (retryAfterMillis > 0) {
             throw MatrixException.createLimitExceededError("too many " + description, retryAfterMillis);
         }
-        fullAtMillis.put(key, newFullAtMillis);
+        bucket.spendTokens(nowMillis, permitCount);
     }
 
     public void releasePermit(String key) {
-        fullAtMillis.computeIfPresent(key, (_, millis) -> millis - intervalMillis);
+        TokenBucket bucket = buckets.get(key);
+        if (bucket != null) {
+            bucket.spendTokens(context.time().getMonotonicMillis(), -1);
+        }
     }
 }

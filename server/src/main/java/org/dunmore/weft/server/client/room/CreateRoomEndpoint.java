@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates a room with all its initial events in one task, so that they commit together or not at all. */
 public final class CreateRoomEndpoint {
+    /** The events of a new room that count as one write. */
+    private static final int ORDINARY_EVENT_COUNT = 12;
+
     private final ServerContext context;
     private final Memberships memberships;
     private final Aliases aliases;
@@ -32,10 +35,10 @@ public final class CreateRoomEndpoint {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addWriteRoute("POST", "/createRoom", this::createRoom);
+        routes.addWriteRoute("POST", "/createRoom", (request, session) -> createRoom(routes, request, session));
     }
 
-    private Response createRoom(Request request, Session session) {
+    private Response createRoom(SessionRouter routes, Request request, Session session) {
         JsonFields body = JsonFields.parseBody(request);
         boolean isPublished = RoomDirectory.isPublic(body, false);
         String aliasName = body.getString("room_alias_name", "");
@@ -46,6 +49,7 @@ public final class CreateRoomEndpoint {
         List<EventBody> events = RoomPlan.planEvents(session.userId(), body, alias, memberships);
 
         events.forEach(event -> validateEvent(event, alias));
+        routes.admitBulkEvents(session, events.size() - ORDINARY_EVENT_COUNT);
 
         // No peer can hold a chain of a new room, so there is no need for prepareSend.
         Room room =

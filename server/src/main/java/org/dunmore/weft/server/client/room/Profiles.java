@@ -1,7 +1,13 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -17,6 +23,7 @@ import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Display names. A change is copied into the user's member event in each joined room. */
@@ -28,6 +35,7 @@ public final class Profiles {
     private final RoomAccess rooms;
     private final RemoteQueries queries;
     private final JsonTable profiles;
+    private final Map<String, Propagation> propagationsByUser = new HashMap<>();
 
     public Profiles(ServerContext context, RoomAccess rooms, Accounts accounts, RemoteQueries queries) {
         this.rooms = rooms;
@@ -47,30 +55,35 @@ public final class Profiles {
                 "GET",
                 "/profile/{userId}",
                 (request, _) -> fetchProfile(request).thenApply(Response::fromJson));
-        routes.addAsyncRoute(
-                "GET",
-                "/profile/{userId}/{field}",
-                (request, _) -> fetchProfile(request).thenApply(profile -> {
-                    if (!profile.has(request.getPathParameter("field"))) {
-                        throw MatrixException.createNotFoundError("the profile has no such field");
-                    }
-                    return Response.fromJson(profile);
-                }));
+        routes.addAsyncRoute("GET", "/profile/{userId}/{field}", (request, _) -> fetchField(request));
         routes.addAsyncWriteRoute(
                 "PUT",
                 "/profile/{userId}/{field}",
                 (request, session) -> setProfile(
+                        routes,
+                        request,
                         requireOwnDisplayName(request, session),
                         parseProfile(JsonFields.parseBody(request).requireProperty(DISPLAY_NAME))));
         routes.addAsyncWriteRoute(
                 "DELETE",
                 "/profile/{userId}/{field}",
-                (request, session) -> setProfile(requireOwnDisplayName(request, session), JsonFields.createObject()));
+                (request, session) -> setProfile(
+                        routes, request, requireOwnDisplayName(request, session), JsonFields.createObject()));
     }
 
     /** Returns an empty object unless {@code userId} is a local user with a display name. */
     ObjectNode getLocalProfile(String userId) {
         return Objects.requireNonNullElseGet(profiles.find(userId), JsonFields::createObject);
+    }
+
+    private CompletableFuture<Response> fetchField(Request request) {
+        String field = request.getPathParameter("field");
+        return fetchProfile(request).thenApply(profile -> {
+            if (!profile.has(field)) {
+                throw MatrixException.createNotFoundError("the profile has no such field");
+            }
+            return Response.fromJson(profile);
+        });
     }
 
     private CompletableFuture<ObjectNode> fetchProfile(Request request) {
@@ -82,21 +95,30 @@ public final class Profiles {
                 Profiles::parseProfile);
     }
 
-    /** Returns the user ID if the path names the display name of the session's user. */
-    private static String requireOwnDisplayName(Request request, Session session) {
-        String userId = SessionRouter.requireOwnUserId(request, session);
+    /** Returns {@code session} if the path names the display name of its user. */
+    private static Session requireOwnDisplayName(Request request, Session session) {
+        SessionRouter.requireOwnUserId(request, session);
         if (!request.getPathParameter("field").equals(DISPLAY_NAME)) {
             throw MatrixException.createForbiddenError("the only profile field of this server is " + DISPLAY_NAME);
         }
-        return userId;
+        return session;
     }
 
-    private CompletableFuture<Response> setProfile(String userId, ObjectNode profile) {
-        profiles.put(profile, userId);
-        return CompletableFuture.allOf(rooms.listJoinedRooms(userId).stream()
-                        .map(room -> rooms.prepareRoom(room.getId()).thenRun(() -> updateMemberEvent(room, userId)))
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> Response.EMPTY_OBJECT);
+    /** Updates one room a task. A room that still waits for an earlier change gets only the latest name. */
+    private CompletableFuture<Response> setProfile(
+            SessionRouter routes, Request request, Session session, ObjectNode profile) {
+        String userId = session.userId();
+        List<Room> joinedRooms = rooms.listJoinedRooms(userId);
+        if (!profile.equals(getLocalProfile(userId))) {
+            routes.admitBulkEvents(session, joinedRooms.size());
+            profiles.put(profile, userId);
+        }
+        if (joinedRooms.isEmpty()) {
+            return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
+        }
+        Propagation propagation = propagationsByUser.computeIfAbsent(userId, Propagation::new);
+        propagation.addRooms(joinedRooms, request.getExecutor());
+        return propagation.response;
     }
 
     private void updateMemberEvent(Room room, String userId) {
@@ -120,5 +142,41 @@ public final class Profiles {
         String displayName = fields.findString(DISPLAY_NAME, MAX_DISPLAY_NAME_BYTES);
         ObjectNode profile = JsonFields.createObject();
         return displayName == null || displayName.isEmpty() ? profile : profile.put(DISPLAY_NAME, displayName);
+    }
+
+    /** The rooms that await a user's current name. All concurrent changes get their response when none is left. */
+    private final class Propagation {
+        final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final String userId;
+        private final Set<Room> pendingRooms = new HashSet<>();
+        private @Nullable Throwable firstFailure;
+
+        Propagation(String userId) {
+            this.userId = userId;
+        }
+
+        void addRooms(List<Room> joinedRooms, Executor executor) {
+            for (Room room : joinedRooms.stream().filter(pendingRooms::add).toList()) {
+                executor.execute(() -> {
+                    var _ = CompletableFuture.completedFuture(room.getId())
+                            .thenCompose(rooms::prepareRoom)
+                            .thenRun(() -> updateMemberEvent(room, userId))
+                            .whenComplete((_, failure) -> finishRoom(room, failure));
+                });
+            }
+        }
+
+        private void finishRoom(Room room, @Nullable Throwable failure) {
+            pendingRooms.remove(room);
+            firstFailure = firstFailure == null ? failure : firstFailure;
+            if (pendingRooms.isEmpty()) {
+                propagationsByUser.remove(userId);
+                if (firstFailure == null) {
+                    response.complete(Response.EMPTY_OBJECT);
+                } else {
+                    response.completeExceptionally(firstFailure);
+                }
+            }
+        }
     }
 }

@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 /** A response that lists state events. A room's state has no size limit, so it is rendered as the socket takes it. */
 final class StateStream implements Response.ChunkSource {
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final long TYPICAL_EVENT_BYTES = 512;
 
     private final JsonOutput output;
     private final String suffix;
     private final Iterator<StateEvent> events;
     private final Consumer<StateEvent> eventWriter;
     private final BodyWriter body;
+    private final int eventCount;
     private boolean finished;
 
     private StateStream(
@@ -37,6 +39,7 @@ final class StateStream implements Response.ChunkSource {
         this.output = output;
         this.suffix = suffix;
         this.events = events.iterator();
+        eventCount = events.size();
         this.eventWriter = eventWriter;
         body = coding.createWriter(0);
     }
@@ -74,6 +77,13 @@ final class StateStream implements Response.ChunkSource {
         ContentCoding coding = request.getResponseCoding();
         return Response.fromChunks("application/json", new StateStream(output, suffix, events, eventWriter, coding))
                 .withCoding(coding);
+    }
+
+    /** Counts the list of events, and a chunk in {@code output}, in {@code body} and in the socket's queue. */
+    @Override
+    public int estimateRetainedBytes() {
+        int expectedChunkBytes = (int) Math.min(2 * CHUNK_BYTES, TYPICAL_EVENT_BYTES * eventCount);
+        return Integer.BYTES * eventCount + 3 * Math.max(output.getBytes().getBuffer().length, expectedChunkBytes);
     }
 
     @Override

@@ -1,0 +1,75 @@
+package org.dunmore.weft.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+
+/**
+ * The first handler of a client connection. An ordinary request is decoded as it arrives. Further input is decoded in
+ * tasks of the client's share of time, and the socket is not read meanwhile.
+ */
+final class InputThrottle extends ChannelDuplexHandler {
+    /** Covers a TLS handshake, a CORS preflight and an ordinary request. */
+    private static final int ALLOWANCE_BYTES = 8 << 10;
+
+    private final Executor clientExecutor;
+    private final IntPredicate byteReserver;
+    private final ArrayDeque<ByteBuf> deferredInput = new ArrayDeque<>(0);
+    private int remainingAllowanceBytes = ALLOWANCE_BYTES;
+
+    /** @param byteReserver reserves bytes, or releases a negative count; it returns false if the connection must end */
+    InputThrottle(Executor clientExecutor, IntPredicate byteReserver) {
+        this.clientExecutor = clientExecutor;
+        this.byteReserver = byteReserver;
+    }
+
+    void renewAllowance() {
+        remainingAllowanceBytes = ALLOWANCE_BYTES;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        int immediateBytes = deferredInput.isEmpty() ? Math.min(remainingAllowanceBytes, input.readableBytes()) : 0;
+        remainingAllowanceBytes -= immediateBytes;
+        if (immediateBytes == input.readableBytes()) {
+            context.fireChannelRead(input);
+            return;
+        }
+        if (immediateBytes > 0) {
+            // The head identifies the user. A slice would let the decoder retain all of input.
+            context.fireChannelRead(input.readBytes(immediateBytes));
+        }
+        if (byteReserver.test(input.capacity())) {
+            deferredInput.add(input);
+            context.channel().config().setAutoRead(false);
+            clientExecutor.execute(() -> decodeDeferredInput(context));
+        } else {
+            input.release();
+        }
+    }
+
+    /** Without this, a decoder that holds an incomplete message would go on reading. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (deferredInput.isEmpty()) {
+            context.read();
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        deferredInput.forEach(ByteBuf::release);
+        deferredInput.clear();
+    }
+
+    private void decodeDeferredInput(ChannelHandlerContext context) {
+        ByteBuf input = deferredInput.remove();
+        var _ = byteReserver.test(-input.capacity());
+        context.fireChannelRead(input).fireChannelReadComplete();
+        context.channel().config().setAutoRead(deferredInput.isEmpty());
+    }
+}
