@@ -120,11 +120,12 @@ public final class Node implements Protocol, RoomGateway {
         return context.rooms();
     }
 
+    @Override
     public RoomRecovery getRecovery() {
         return recovery;
     }
 
-    /** Returns every other server that this one knows of. */
+    @Override
     public List<PeerStatus> getPeerStatuses() {
         return peers.getDirectory().getPeers().stream()
                 .filter(peer -> !peer.getName().equals(context.getServerName()))

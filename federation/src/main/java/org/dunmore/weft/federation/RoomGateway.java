@@ -8,11 +8,13 @@ import java.util.function.Consumer;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 
 /** What the client API needs from federation. Futures complete on the protocol's thread, by a timeout at the latest. */
 public interface RoomGateway {
     /**
-     * Completes when this server may author events in {@code roomId}. After a start that waits briefly for peers to
+     * Completes when this server may author events in {@code roomId}. After a start that waits for peers to
      * return this server's own chain; otherwise it is already complete. It never fails.
      */
     CompletableFuture<Void> prepareSend(RoomId roomId);
@@ -55,6 +57,11 @@ public interface RoomGateway {
 
     /** Returns how much of the CPU large gaps need now, so that bulk work for clients can leave it to them. */
     CatchUpState getCatchUpState();
+
+    /** Returns every other server that this one knows of. */
+    List<PeerStatus> getPeerStatuses();
+
+    RecoveryGate getRecovery();
 
     RoomStatus getRoomStatus(RoomId roomId);
 

@@ -29,6 +29,13 @@ final class PeerComparison {
     /** The next page is requested while fewer listed rooms than this are being restored. */
     private static final int MAX_RESTORING_ROOMS = 2 * RoomList.MAX_ROOMS;
 
+    /** The time that a peer has at first, and the most that it can have left. */
+    private static final long TIMEOUT_MILLIS = 10_000;
+
+    // What a peer earns. A link of 256 kbit/s delivers faster than this.
+    private static final long MILLIS_PER_ROOM = 500;
+    private static final long MILLIS_PER_EVENT = 5;
+
     private static final int LOOKUP_COST = 100;
     private static final int PROOF_COST = 500;
 
@@ -60,15 +67,18 @@ final class PeerComparison {
     private boolean awaitsPage;
     private int nextCursor;
     private boolean listed;
-    private boolean timedOut;
-    private long lastProgressMillis;
+
+    /** Clients wait for this peer until then at most. Only the delivery of rooms and events postpones it. */
+    private long deadlineMillis;
+
+    private boolean awaited = true;
 
     PeerComparison(NodeContext context, RoomRecovery recovery, RoomCompleteness completeness, Peer peer) {
         this.context = context;
         this.recovery = recovery;
         this.completeness = completeness;
         this.peer = peer;
-        lastProgressMillis = context.scheduler().getNow();
+        deadlineMillis = context.scheduler().getNow() + TIMEOUT_MILLIS;
     }
 
     /** Returns whether the peer has sent a list to its end. */
@@ -81,9 +91,9 @@ final class PeerComparison {
         return peer.isConnected() && (listRequired || isListing() || !differences.isEmpty());
     }
 
-    /** Returns whether clients should wait for this comparison. After one timeout they never do again. */
+    /** Returns whether clients should wait for this comparison. */
     boolean isAwaited() {
-        return !timedOut && peer.isConnected() && (!listed || !differences.isEmpty());
+        return awaited;
     }
 
     /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
@@ -101,9 +111,8 @@ final class PeerComparison {
     /** Removes the differences that have been fetched, applies the timeout, and requests the next page if it is due. */
     void advanceComparison(long now) {
         differences.values().removeIf(this::checkDifference);
-        boolean stalled = now >= recovery.getDeadlineMillis(peer, lastProgressMillis);
-        timedOut |= stalled && isAwaited() && recovery.isLossSuspected();
-        if (now - lastProgressMillis > RoomRecovery.STALL_TIMEOUT_MILLIS) {
+        boolean stalled = now >= deadlineMillis;
+        if (stalled) {
             // The room's ordinary replication fetches the rest, and RoomCompleteness keeps what is proven to be
             // missing.
             differences
@@ -112,6 +121,7 @@ final class PeerComparison {
                             !difference.awaitsProof && !completeness.isUncompared(difference.listed.roomId()));
         }
         Connection connection = peer.getConnection();
+        awaited = !stalled && connection != null && expectsData(connection, now);
         if (connection == null) {
             return;
         }
@@ -169,6 +179,22 @@ final class PeerComparison {
         return PROOF_COST;
     }
 
+    /** Without a sign of a loss, other servers' events are an ordinary gap, for which clients wait only briefly. */
+    private boolean expectsData(Connection connection, long now) {
+        if (listed && differences.isEmpty()) {
+            return false;
+        }
+        return recovery.isLossSuspected()
+                || now < recovery.getContactDeadlineMillis(peer)
+                || (connection.wasHeardSince(now - RoomRecovery.getContactTimeoutMillis(peer))
+                        && (!listed || differences.values().stream().anyMatch(difference -> difference.awaitsProof)));
+    }
+
+    private void postponeDeadline(long millis) {
+        long now = context.scheduler().getNow();
+        deadlineMillis = Math.min(Math.max(deadlineMillis, now) + millis, now + TIMEOUT_MILLIS);
+    }
+
     private boolean isListing() {
         return awaitsPage || nextCursor > 0;
     }
@@ -209,7 +235,7 @@ final class PeerComparison {
 
     private void creditRoom(Connection connection, RoomId roomId) {
         if (creditedRoomIds.add(roomId)) {
-            lastProgressMillis = context.scheduler().getNow();
+            postponeDeadline(MILLIS_PER_ROOM);
             connection.grantRoomAllowance(1);
         }
     }
@@ -221,11 +247,11 @@ final class PeerComparison {
         if (room == null || room.getLength() == difference.checkedLength) {
             return false;
         }
-        difference.checkedLength = room.getLength();
         // Once another member has confirmed the room, its live events are no sign that this peer delivers.
         if (completeness.isUncompared(roomId)) {
-            lastProgressMillis = context.scheduler().getNow();
+            postponeDeadline(MILLIS_PER_EVENT * (room.getLength() - difference.checkedLength));
         }
+        difference.checkedLength = room.getLength();
         boolean complete = holdsListedEvents(difference.listed);
         if (complete) {
             completeness.recordCompared(roomId, peer);

@@ -30,8 +30,8 @@ final class RoomLister {
     private static final int PROOF_COST = 100;
     private static final int ENTRY_COST = 10;
     private static final int REMOVAL_SEARCH_COST = 200;
-    private static final double ALLOWANCES_PER_SECOND = 1.0 / 600;
-    private static final int ALLOWANCE_BURST = 3;
+    private static final double ALLOWANCES_PER_SECOND = 1.0 / 120;
+    private static final int ALLOWANCE_BURST = 5;
 
     /** A peer's progress through the list. Only {@code budget} passes raise its overhead allowance. */
     private static final class Listing {

@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
  * written in, fetches what it lacks, and meanwhile makes clients wait. docs/recovery.md gives the rules.
  */
 public final class RoomRecovery implements RecoveryGate {
-    /** After a suspected loss, clients wait for a peer until it has made no progress for this long. */
-    static final long STALL_TIMEOUT_MILLIS = 10_000;
-
     private static final Logger LOG = LoggerFactory.getLogger(RoomRecovery.class);
 
     /** How long clients wait for a first answer from a peer, plus {@link #CONTACT_ROUND_TRIPS} once TCP has reached it. */
@@ -106,6 +103,11 @@ public final class RoomRecovery implements RecoveryGate {
         dataLoss = DataLoss.readFrom(context.store());
         recovering = dataLoss != null;
         lossSuspected = recovering;
+        if (dataLoss != null) {
+            LOG.warn(
+                    "data_directory lacks data that it once held ({}); comparing every room with other servers",
+                    dataLoss.cause());
+        }
         network.getPeers().forEach(peer -> firstKnownMillis.put(peer, Scheduler.DISTANT_PAST));
         startedWithoutPeers =
                 network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
@@ -230,11 +232,6 @@ public final class RoomRecovery implements RecoveryGate {
         return scheduler.getNow() - startMillis;
     }
 
-    /** Returns until when clients wait for a connected {@code peer}. */
-    long getDeadlineMillis(Peer peer, long lastProgressMillis) {
-        return lossSuspected ? lastProgressMillis + STALL_TIMEOUT_MILLIS : getContactDeadlineMillis(peer);
-    }
-
     /** Records the proven loss of {@code eventId}, and fetches it. */
     void restoreRoom(Connection connection, RoomId roomId, EventId eventId) {
         if (!recovering) {
@@ -254,9 +251,12 @@ public final class RoomRecovery implements RecoveryGate {
         }
     }
 
-    private long getContactDeadlineMillis(Peer peer) {
-        return lastContactMillis
-                + CONTACT_TIMEOUT_MILLIS
+    long getContactDeadlineMillis(Peer peer) {
+        return lastContactMillis + getContactTimeoutMillis(peer);
+    }
+
+    static long getContactTimeoutMillis(Peer peer) {
+        return CONTACT_TIMEOUT_MILLIS
                 + (long) CONTACT_ROUND_TRIPS * Math.min(peer.getRoundTripMillis(), MAX_ROUND_TRIP_MILLIS);
     }
 
@@ -278,7 +278,9 @@ public final class RoomRecovery implements RecoveryGate {
         lastUpdateMillis = now;
         comparisons.values().forEach(comparison -> comparison.advanceComparison(now));
         // Once clients have been answered, only an unrepaired loss makes them wait again.
-        waiting = (waiting || recovering) && remainingWaitMillis > 0 && (awaitsContact(now) || awaitsComparison(now));
+        waiting = (waiting || recovering)
+                && remainingWaitMillis > 0
+                && (awaitsContact(now) || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
         if (recovering && !waiting && isComplete()) {
             LOG.info("recovery finished: every shared room has been compared with another member");
             recovering = false;
@@ -301,12 +303,6 @@ public final class RoomRecovery implements RecoveryGate {
         boolean expectsPeer = lossSuspected || completeness.getUncomparedCount() > 0 || !hasAnyList();
         return (expectsPeer && now < lastContactMillis + CONTACT_TIMEOUT_MILLIS)
                 || sweep.streamPendingPeers().anyMatch(peer -> now < getContactDeadlineMillis(peer));
-    }
-
-    private boolean awaitsComparison(long now) {
-        return comparisons.entrySet().stream()
-                .anyMatch(entry -> entry.getValue().isAwaited()
-                        && (lossSuspected || now < getContactDeadlineMillis(entry.getKey())));
     }
 
     private void releaseWaiters(long now) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PemFiles;
@@ -92,12 +93,7 @@ abstract class DataCommand implements Callable<Integer> {
             if (!name.matches(Database.CHECKPOINT_PREFIX + "[0-9]+")) {
                 throw new ConfigException("admin.listen is not the address of a Weft server");
             }
-            Path checkpoint = config.dataDirectory().resolve(name);
-            try {
-                DataDirectories.copyFiles(checkpoint, staging);
-            } finally {
-                DataDirectories.deleteDirectory(checkpoint);
-            }
+            DataDirectories.moveFiles(config.dataDirectory().resolve(name), staging);
         }
     }
 
@@ -120,6 +116,9 @@ abstract class DataCommand implements Callable<Integer> {
             try {
                 DataDirectories.copyFiles(source, staging);
                 String message = "Restored " + verifyDirectory(staging, config);
+                try (Database database = new Database(staging)) {
+                    database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
+                }
                 if (Files.exists(dataDirectory)) {
                     Database.requireUnlocked(dataDirectory);
                     Path previous = Path.of(dataDirectory + ".before-restore-" + System.currentTimeMillis());

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.server.config.DurableFiles.syncPath;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.server.config.DurableFiles;
 
@@ -30,6 +33,32 @@ public final class DataDirectories {
             }
         }
         syncPath(target);
+    }
+
+    /**
+     * Like {@link #copyFiles}, but opens the files and deletes {@code source} before it copies. So nothing can remove a file
+     * during the copy, and an interrupted copy leaves no {@code source} behind.
+     */
+    public static void moveFiles(Path source, Path target) throws IOException {
+        Map<Path, InputStream> inputs = new LinkedHashMap<>();
+        try {
+            try {
+                for (Path file : listEntries(source)) {
+                    inputs.put(target.resolve(file.getFileName()), Files.newInputStream(file));
+                }
+            } finally {
+                deleteDirectory(source);
+            }
+            for (Map.Entry<Path, InputStream> input : inputs.entrySet()) {
+                Files.copy(input.getValue(), input.getKey());
+                syncPath(input.getKey());
+            }
+            syncPath(target);
+        } finally {
+            for (InputStream input : inputs.values()) {
+                input.close();
+            }
+        }
     }
 
     /** Renames {@code source} durably. Fails if {@code target} exists. */

@@ -4,55 +4,49 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.DurableFiles;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.CompressionType;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The RocksDB database in a data directory. Thread-safe until closed. Failures are {@link StorageException}s. */
 public final class Database implements AutoCloseable {
     public static final String CHECKPOINT_PREFIX = "checkpoint-";
 
-    private static final int FORMAT_VERSION = 3;
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-    // Native memory is at most MEMTABLE_BYTES x MAX_MEMTABLE_COUNT + BLOCK_CACHE_BYTES, plus indexes and filters.
-    private static final int MEMTABLE_BYTES = 4 << 20;
-    private static final int MAX_MEMTABLE_COUNT = 3;
-    private static final int BLOCK_CACHE_BYTES = 2 << 20;
+    private static final int FORMAT_VERSION = 4;
 
-    /** Larger values go to blob files, which compaction does not rewrite. */
-    private static final int MIN_BLOB_BYTES = 4096;
+    /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
+    private static final int MIN_FORMAT_VERSION = 3;
 
-    /**
-     * The size of a memtable's blocks and of a file's buffer. The allocator maps a larger one anew each time (launch.sh),
-     * and its page faults cost more than filling it.
-     */
-    private static final int BUFFER_BYTES = 128 << 10;
+    /** A checkpoint that is older than this counts as abandoned. */
+    private static final Duration CHECKPOINT_LIFETIME = Duration.ofMinutes(10);
 
-    /** For the same reason a batch's memory is reused, unless it has grown beyond this. */
+    /** To avoid page faults a batch's memory is reused, unless it has grown beyond this. */
     private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
 
-    private static final int MAX_OPEN_FILES = 512;
     private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.(log|sst|blob)");
 
     static {
@@ -60,55 +54,78 @@ public final class Database implements AutoCloseable {
     }
 
     private final Path directory;
-    private final LRUCache blockCache;
-    private final BloomFilter filter;
-    private final EngineLogger logger = new EngineLogger();
-    private final Options options;
+    private final EngineOptions options;
     private final RocksDB rocks;
+    private final ReentrantLock purgeLock = new ReentrantLock();
     private @Nullable WriteBatch reusedBatch;
+    private @Nullable CommitMarker marker;
+    private boolean copied;
+    private long lastCheckpointNumber;
 
     /**
      * Opens the database, or creates it. Fails if another process has it open. Drops the write-ahead log from its first
-     * damaged record on, with a warning, because a power loss can leave such a record.
+     * damaged record on, because a power loss can leave such a record. Stores a {@link DataLoss} if confirmed writes are
+     * missing.
      */
     public Database(Path directory) {
-        this(directory, WALRecoveryMode.PointInTimeRecovery);
+        this(directory, false);
     }
 
-    private Database(Path directory, WALRecoveryMode recoveryMode) {
+    private Database(Path directory, boolean readOnly) {
         this.directory = directory;
-        blockCache = new LRUCache(BLOCK_CACHE_BYTES, 0);
-        filter = new BloomFilter(10);
-        options = createOptions(
-                        new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter))
-                .setWalRecoveryMode(recoveryMode);
-        options.setLogger(logger);
+        CommitMarker.Content confirmed;
+        List<Path> logFiles;
+        boolean logDamaged;
         try {
             DataDirectories.createPrivateDirectory(directory);
             requireUnlocked(directory);
             requireCompleteOrNew(directory);
-            rocks = RocksDB.open(options, directory.toString());
-            // Later warnings report write stalls, which are normal in a catch-up.
-            logger.setInfoLogLevel(InfoLogLevel.ERROR_LEVEL);
-        } catch (ConfigException e) {
-            closeOptions();
-            throw e;
-        } catch (IOException | RocksDBException e) {
-            closeOptions();
-
+            confirmed = CommitMarker.readContent(directory);
+            logFiles = LogFileCheck.listLogs(directory);
+            logDamaged = (readOnly || confirmed == null) && LogFileCheck.isMissingOrDamaged(logFiles);
+        } catch (IOException e) {
+            throw new StorageException("cannot open data_directory " + directory, e);
+        }
+        options = new EngineOptions(!logFiles.isEmpty() || !hasDatabase(directory));
+        try {
+            rocks = readOnly
+                    ? RocksDB.openReadOnly(options.getOptions(), directory.toString())
+                    : RocksDB.open(options.getOptions(), directory.toString());
+            options.suppressWarnings();
+        } catch (RocksDBException e) {
+            options.close();
             throw new StorageException("cannot open data_directory " + directory, e);
         }
         try {
-            checkFormatVersion();
+            int version = readFormatVersion();
+            String damage = describeLogDamage(confirmed, logDamaged && version > 0);
+            if (!readOnly) {
+                prepareForWrites(version, confirmed, damage);
+            } else if (damage != null) {
+                throw new ConfigException(
+                        damage + "; a start continues without them, and fetches the events that other servers hold");
+            }
         } catch (RuntimeException e) {
             close();
             throw e;
         }
     }
 
-    /** Like the constructor, but fails on a damaged record of the write-ahead log, and leaves that log as it is. */
+    /** Opens an existing database without changing any file. Fails if the write-ahead log is damaged or incomplete. */
     static Database openForVerification(Path directory) {
-        return new Database(directory, WALRecoveryMode.TolerateCorruptedTailRecords);
+        return new Database(directory, true);
+    }
+
+    /** Returns whether the directory was copied since its last write, so that it may be an old snapshot. */
+    public boolean wasCopied() {
+        return copied;
+    }
+
+    /** Stores that data is missing. The server reports that until it has compared its rooms with other servers. */
+    public void recordDataLoss(DataLoss.Cause cause) {
+        OverlayStore store = new OverlayStore(this);
+        new DataLoss(cause, System.currentTimeMillis()).writeTo(store);
+        writeBatch(store.copyWrites(), true);
     }
 
     /** Returns whether {@code directory} holds a database. */
@@ -120,8 +137,8 @@ public final class Database implements AutoCloseable {
     public static void requireUnlocked(Path directory) throws IOException {
         Path lockFile = directory.resolve("LOCK");
         if (Files.exists(lockFile)) {
-            try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
-                if (channel.tryLock() == null) {
+            try (FileChannel channel = FileChannel.open(lockFile)) {
+                if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
                     throw new ConfigException("data_directory " + directory + " is in use; stop its server first");
                 }
             }
@@ -133,22 +150,52 @@ public final class Database implements AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
-    /**
-     * Creates a consistent copy, mostly of hard links, in a new subdirectory, and returns it. Deletes earlier ones, which
-     * an interrupted backup leaves behind.
-     */
+    /** Creates a consistent copy, mostly of hard links, in a new subdirectory, and returns it. Deletes abandoned ones. */
     public synchronized Path createCheckpoint() {
-        Path target = directory.resolve(CHECKPOINT_PREFIX + System.currentTimeMillis());
+        lastCheckpointNumber = Math.max(lastCheckpointNumber + 1, System.currentTimeMillis());
+        Path target = directory.resolve(CHECKPOINT_PREFIX + lastCheckpointNumber);
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
-            for (Path entry : DataDirectories.listEntries(directory)) {
-                if (String.valueOf(entry.getFileName()).startsWith(CHECKPOINT_PREFIX)) {
-                    DataDirectories.deleteDirectory(entry);
-                }
-            }
+            deleteAbandonedCheckpoints();
             checkpoint.createCheckpoint(target.toString());
             return target;
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot create " + target, e);
+        }
+    }
+
+    /**
+     * Rewrites all files, so that none holds a value that was overwritten or deleted before the call. Blocks, but writes go
+     * on meanwhile. A checkpoint that is younger than {@link #CHECKPOINT_LIFETIME} keeps its files.
+     */
+    public void purgeDeletedData() {
+        purgeLock.lock();
+        try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
+                CompactRangeOptions compaction = new CompactRangeOptions()
+                        .setExclusiveManualCompaction(false)
+                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce)) {
+            if (!rocks.isOwningHandle()) {
+                throw new IOException("the database is closed");
+            }
+            long requiredBytes = GroupCommitter.RESUME_BYTES
+                    + rocks.getLongProperty("rocksdb.live-sst-files-size")
+                    + rocks.getLongProperty("rocksdb.live-blob-file-size");
+            if (getFreeBytes() < requiredBytes) {
+                throw new IOException("the rewrite needs " + (requiredBytes >> 20) + " MiB of free space");
+            }
+            synchronized (this) {
+                rocks.flush(flush);
+                deleteAbandonedCheckpoints();
+            }
+            setBlobAgeCutoff(1);
+            try {
+                rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, compaction);
+            } finally {
+                setBlobAgeCutoff(EngineOptions.BLOB_AGE_CUTOFF);
+            }
+        } catch (IOException | RocksDBException e) {
+            throw new StorageException("cannot purge deleted data from " + directory, e);
+        } finally {
+            purgeLock.unlock();
         }
     }
 
@@ -208,7 +255,10 @@ public final class Database implements AutoCloseable {
             if (!sync && isMemtableNearlyFull()) {
                 rocks.syncWal();
             }
-        } catch (RocksDBException e) {
+            if (sync && marker != null) {
+                marker.writeSequenceNumber(rocks.getLatestSequenceNumber());
+            }
+        } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot write to " + directory, e);
         } finally {
             if (batch.getDataSize() > MAX_REUSED_BATCH_BYTES) {
@@ -221,20 +271,54 @@ public final class Database implements AutoCloseable {
 
     /** RocksDB replaces a memtable at no less than 80% of its limit. */
     boolean isMemtableNearlyFull() throws RocksDBException {
-        return rocks.getLongProperty("rocksdb.cur-size-active-mem-table") >= MEMTABLE_BYTES * 3 / 4;
+        return rocks.getLongProperty("rocksdb.cur-size-active-mem-table") >= EngineOptions.MEMTABLE_BYTES * 3 / 4;
     }
 
     @Override
-    public synchronized void close() {
-        rocks.close();
-        closeBatch();
-        closeOptions();
+    public void close() {
+        if (!purgeLock.tryLock()) {
+            rocks.cancelAllBackgroundWork(false);
+            purgeLock.lock();
+        }
+        try {
+            closeFiles();
+        } finally {
+            purgeLock.unlock();
+        }
+    }
+
+    private synchronized void closeFiles() {
+        try (var _ = marker) {
+            marker = null;
+            rocks.close();
+            closeBatch();
+            options.close();
+        } catch (IOException e) {
+            LOG.warn("cannot sync {}: {}", directory.resolve(CommitMarker.FILE_NAME), e.getMessage());
+        }
+    }
+
+    private void setBlobAgeCutoff(double cutoff) throws RocksDBException {
+        rocks.setOptions(MutableColumnFamilyOptions.builder()
+                .setBlobGarbageCollectionAgeCutoff(cutoff)
+                .build());
+    }
+
+    private void deleteAbandonedCheckpoints() throws IOException {
+        for (Path entry : DataDirectories.listEntries(directory)) {
+            String name = String.valueOf(entry.getFileName());
+            if (name.matches(CHECKPOINT_PREFIX + "[0-9]{1,18}")
+                    && Math.abs(System.currentTimeMillis() - Long.parseLong(name.substring(CHECKPOINT_PREFIX.length())))
+                            > CHECKPOINT_LIFETIME.toMillis()) {
+                DataDirectories.deleteDirectory(entry);
+            }
+        }
     }
 
     /** Without CURRENT, RocksDB would create a new one, and at the next start delete every table as obsolete. */
     private static void requireCompleteOrNew(Path directory) throws IOException {
         if (hasDatabase(directory)) {
-            ManifestCheck.requireIntact(directory);
+            LogFileCheck.requireIntactManifest(directory);
         } else if (DataDirectories.listEntries(directory).stream()
                 .anyMatch(file -> DATA_FILE_NAME
                         .matcher(String.valueOf(file.getFileName()))
@@ -244,43 +328,53 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private void checkFormatVersion() {
-        byte[] key = Table.FORMAT_VERSION.createKey();
-        byte[] stored = get(key);
-        if (stored == null) {
-            writeBatch(
-                    List.of(new Write(
-                            key, new ByteWriter().writeInt(FORMAT_VERSION).toByteArray())),
-                    true);
-        } else if (new ByteReader(stored).readInt() != FORMAT_VERSION) {
-            throw new ConfigException("data_directory " + directory + " has format version "
-                    + new ByteReader(stored).readInt() + ", but this release reads version " + FORMAT_VERSION);
+    /** Returns 0 for a new database. */
+    private int readFormatVersion() {
+        byte[] stored = get(Table.FORMAT_VERSION.createKey());
+        int version = stored == null ? 0 : new ByteReader(stored).readInt();
+        if (stored != null && (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION)) {
+            throw new ConfigException("data_directory " + directory + " has format version " + version
+                    + ", but this release reads versions " + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
+        return version;
     }
 
-    private static Options createOptions(BlockBasedTableConfig tableConfig) {
-        Options result = new Options()
-                .setCreateIfMissing(true)
-                .setWriteBufferSize(MEMTABLE_BYTES)
-                .setArenaBlockSize(BUFFER_BYTES)
-                .setWritableFileMaxBufferSize(BUFFER_BYTES)
-                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
-                .setLevel0FileNumCompactionTrigger(8)
-                .setTargetFileSizeBase(8 << 20)
-                .setMaxBytesForLevelBase(32 << 20)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setEnableBlobFiles(true)
-                .setMinBlobSize(MIN_BLOB_BYTES)
-                .setEnableBlobGarbageCollection(true)
-                .setBlobGarbageCollectionAgeCutoff(0.05)
-                .setAllowFAllocate(false)
-                .setMaxOpenFiles(MAX_OPEN_FILES)
-                .setTableCacheNumshardbits(0)
-                .setMaxFileOpeningThreads(1)
-                .setCompactionReadaheadSize(256 << 10)
-                .setStatsDumpPeriodSec(0)
-                .setStatsPersistPeriodSec(0);
-        return result.setTableFormatConfig(tableConfig);
+    private @Nullable String describeLogDamage(CommitMarker.@Nullable Content confirmed, boolean logDamaged) {
+        long missingCount = confirmed == null ? 0 : confirmed.sequenceNumber() - rocks.getLatestSequenceNumber();
+        if (missingCount <= 0 && !logDamaged) {
+            return null;
+        }
+        return "the write-ahead log in " + directory + " is damaged or missing: "
+                + (missingCount > 0
+                        ? "the last " + missingCount + " confirmed writes are lost"
+                        : "confirmed writes may be lost");
+    }
+
+    /** The loss is durable before the marker changes, and the marker before the version, so a crash here hides nothing. */
+    private void prepareForWrites(int version, CommitMarker.@Nullable Content confirmed, @Nullable String damage) {
+        if (damage != null) {
+            LOG.error("{}. Events that reached another server will be fetched from it", damage);
+            recordDataLoss(DataLoss.Cause.DAMAGED_LOG);
+        } else if (version > MIN_FORMAT_VERSION && !Files.exists(directory.resolve(CommitMarker.FILE_NAME))) {
+            // A backup has no marker.
+            recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
+        }
+        try {
+            copied = confirmed != null && confirmed.directoryStamp() != CommitMarker.readDirectoryStamp(directory);
+            marker = new CommitMarker(directory);
+            marker.writeSequenceNumber(rocks.getLatestSequenceNumber());
+            marker.syncFile();
+            DurableFiles.syncPath(directory);
+        } catch (IOException e) {
+            throw new StorageException("cannot write to " + directory, e);
+        }
+        if (version != FORMAT_VERSION) {
+            writeBatch(
+                    List.of(new Write(
+                            Table.FORMAT_VERSION.createKey(),
+                            new ByteWriter().writeInt(FORMAT_VERSION).toByteArray())),
+                    true);
+        }
     }
 
     private void closeBatch() {
@@ -288,13 +382,6 @@ public final class Database implements AutoCloseable {
             reusedBatch.close();
             reusedBatch = null;
         }
-    }
-
-    private void closeOptions() {
-        options.close();
-        filter.close();
-        blockCache.close();
-        logger.close();
     }
 
     /** A put, or a delete if {@code value} is null. */

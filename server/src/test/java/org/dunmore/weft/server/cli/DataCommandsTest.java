@@ -8,7 +8,13 @@ import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.server.ProtocolDecorator;
 import org.dunmore.weft.server.Server;
@@ -40,6 +46,19 @@ class DataCommandsTest extends FederationFixture {
         assertThat(getSummary("north")).isEqualTo(atBackup);
         federation.startServer("south");
         waitUntil(() -> getSummary("north").equals(latest));
+    }
+
+    @Test
+    void simultaneousBackupsAllSucceed() throws Exception {
+        List<Callable<String>> backups = IntStream.range(0, 12)
+                .<Callable<String>>mapToObj(
+                        index -> () -> runOn("north", "backup", directory.resolve("backup-" + index)))
+                .toList();
+        try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+            for (Future<String> output : executor.invokeAll(backups)) {
+                assertThat(output.get()).contains(getSummary("north").path("event_count") + " events in 1 rooms");
+            }
+        }
     }
 
     @Test

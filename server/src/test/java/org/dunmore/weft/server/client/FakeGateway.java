@@ -12,6 +12,8 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 
 /** Federation as the client API sees it, under a test's control. */
 final class FakeGateway implements RoomGateway {
@@ -25,6 +27,16 @@ final class FakeGateway implements RoomGateway {
 
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
+
+    @Override
+    public List<PeerStatus> getPeerStatuses() {
+        return List.of();
+    }
+
+    @Override
+    public RecoveryGate getRecovery() {
+        return new FinishedRecovery();
+    }
 
     @Override
     public CompletableFuture<Void> prepareSend(RoomId roomId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -148,22 +149,30 @@ class StorageTest {
     }
 
     @Test
-    void damagedLogRecordFailsVerificationAndIsDroppedAtAStart() throws Exception {
-        byte[] laterKey = {0x70, 2};
+    void purgeRemovesDeletedValuesFromEveryFile() throws IOException {
+        byte[] value = new byte[8000];
+        new Random(1).nextBytes(value);
+        String prefix = new String(value, 0, 32, StandardCharsets.ISO_8859_1);
+        byte[] smallKey = {0x70, 2};
+        byte[] keptKey = {0x70, 3};
         try (Database database = new Database(directory)) {
-            database.writeBatch(List.of(new Write(KEY, KEY)), true);
-            database.writeBatch(List.of(new Write(laterKey, new byte[1000])), true);
-        }
-        Path logFile = listFiles(".log").getLast();
-        byte[] log = Files.readAllBytes(logFile);
-        log[log.length - 500] ^= 1;
-        Files.write(logFile, log);
+            database.writeBatch(
+                    List.of(
+                            new Write(KEY, value),
+                            new Write(smallKey, Arrays.copyOf(value, 100)),
+                            new Write(keptKey, new byte[8000])),
+                    true);
+            Files.move(database.createCheckpoint(), directory.resolve(Database.CHECKPOINT_PREFIX + 1));
+            database.writeBatch(List.of(new Write(KEY, null), new Write(smallKey, KEY)), true);
 
-        assertThatThrownBy(() -> Database.openForVerification(directory)).hasMessageContaining("checksum mismatch");
-        assertThat(logFile).hasBinaryContent(log);
-        try (Database database = new Database(directory)) {
-            assertThat(database.get(KEY)).isEqualTo(KEY);
-            assertThat(database.get(laterKey)).isNull();
+            database.purgeDeletedData();
+
+            for (Path file : DataDirectories.listEntries(directory)) {
+                assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(prefix))
+                        .as("%s", file)
+                        .isFalse();
+            }
+            assertThat(database.get(keptKey)).hasSize(8000);
         }
     }
 
@@ -205,7 +214,7 @@ class StorageTest {
         byte[] content = Files.readAllBytes(createManifest(120));
         assertThat(content.length).isGreaterThan(32 << 10);
         for (int length = 0; length <= content.length; length += length < 1000 ? 1 : 13) {
-            assertThat(ManifestCheck.isDamaged(Arrays.copyOf(content, length)))
+            assertThat(LogFileCheck.isDamaged(Arrays.copyOf(content, length)))
                     .as("length %d", length)
                     .isFalse();
         }

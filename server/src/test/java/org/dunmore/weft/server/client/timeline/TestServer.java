@@ -27,6 +27,7 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.FinishedRecovery;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.PollInterval;
@@ -202,6 +203,7 @@ final class TestServer implements TimeSource, CommitGate {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getCatchUpState" -> catchUpState;
                     case "getInvites" -> remoteInvites;
+                    case "getRecovery" -> new FinishedRecovery();
                     case "prepareSend" -> awaitDurable();
                     case "offerEvent" -> {
                         offers.add(new CompletableFuture<>());

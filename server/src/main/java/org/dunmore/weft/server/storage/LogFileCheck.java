@@ -5,17 +5,18 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.dunmore.weft.server.config.ConfigException;
 
 /**
- * Finds damage in the MANIFEST file that RocksDB would take for an interrupted write, such as a wrong record length.
- * RocksDB would then ignore the later records, and delete the tables that they name.
+ * Finds damage in the MANIFEST file or a write-ahead log that RocksDB would take for an interrupted write, such as a wrong
+ * record length. RocksDB would then ignore the later records, and delete the tables that they name.
  *
- * <p>The file has RocksDB's log format: blocks of records, each with a checksum, a length, a type and a payload.
+ * <p>Both have RocksDB's log format: blocks of records, each with a checksum, a length, a type and a payload.
  */
-final class ManifestCheck {
+final class LogFileCheck {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int LENGTH_OFFSET = 4;
     private static final int TYPE_OFFSET = 6;
@@ -25,12 +26,12 @@ final class ManifestCheck {
 
     private final ByteBuffer file;
 
-    private ManifestCheck(byte[] content) {
+    private LogFileCheck(byte[] content) {
         file = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Throws {@link ConfigException} if the manifest of the database in {@code directory} is damaged. */
-    static void requireIntact(Path directory) throws IOException {
+    static void requireIntactManifest(Path directory) throws IOException {
         Path manifest =
                 directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
         if (isDamaged(Files.readAllBytes(manifest))) {
@@ -38,9 +39,26 @@ final class ManifestCheck {
         }
     }
 
+    /** Returns the write-ahead logs of the database in {@code directory}. */
+    static List<Path> listLogs(Path directory) throws IOException {
+        return DataDirectories.listEntries(directory).stream()
+                .filter(file -> String.valueOf(file.getFileName()).matches("[0-9]+\\.log"))
+                .toList();
+    }
+
+    /** Returns whether {@code logFiles} is empty or includes a damaged file. */
+    static boolean isMissingOrDamaged(List<Path> logFiles) throws IOException {
+        for (Path file : logFiles) {
+            if (isDamaged(Files.readAllBytes(file))) {
+                return true;
+            }
+        }
+        return logFiles.isEmpty();
+    }
+
     /** An interrupted write leaves an incomplete last record. Damage leaves a complete record at or after the error. */
     static boolean isDamaged(byte[] content) {
-        ManifestCheck check = new ManifestCheck(content);
+        LogFileCheck check = new LogFileCheck(content);
         int errorOffset = check.skipValidRecords();
         return check.matchesChecksum(errorOffset, content.length - errorOffset - HEADER_BYTES)
                 || IntStream.range(errorOffset, content.length).anyMatch(check::isValidRecord);

@@ -1,0 +1,78 @@
+package org.dunmore.weft.server.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that records, outside the write-ahead log, how far that log has been synced. It is overwritten after each sync
+ * and is itself synced only at a start and a stop. So it never exceeds an intact log, and costs a commit no second sync.
+ */
+final class CommitMarker implements AutoCloseable {
+    static final String FILE_NAME = "CONFIRMED";
+
+    private static final int PAYLOAD_BYTES = 2 * Long.BYTES;
+
+    /**
+     * The stored values.
+     *
+     * @param sequenceNumber RocksDB's sequence number of the last synced write
+     * @param directoryStamp the value of {@link #readDirectoryStamp} at that time
+     */
+    record Content(long sequenceNumber, long directoryStamp) {
+        private ByteBuffer encode() {
+            ByteBuffer buffer = ByteBuffer.allocate(PAYLOAD_BYTES + Integer.BYTES)
+                    .putLong(sequenceNumber)
+                    .putLong(directoryStamp);
+            CRC32C checksum = new CRC32C();
+            checksum.update(buffer.array(), 0, PAYLOAD_BYTES);
+            return buffer.putInt((int) checksum.getValue()).flip();
+        }
+    }
+
+    private final FileChannel channel;
+    private final long directoryStamp;
+
+    CommitMarker(Path directory) throws IOException {
+        directoryStamp = readDirectoryStamp(directory);
+        channel = FileChannel.open(directory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    /** Returns null if the file is missing or damaged. */
+    static @Nullable Content readContent(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.exists(file) || Files.size(file) != PAYLOAD_BYTES + Integer.BYTES) {
+            return null;
+        }
+        ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(file));
+        Content content = new Content(stored.getLong(0), stored.getLong(Long.BYTES));
+        return content.encode().equals(stored) ? content : null;
+    }
+
+    /** Returns a value that no copy of {@code directory} has: the inode change time of a file that is never rewritten. */
+    static long readDirectoryStamp(Path directory) throws IOException {
+        return ((FileTime) Files.getAttribute(directory.resolve("IDENTITY"), "unix:ctime")).to(TimeUnit.NANOSECONDS);
+    }
+
+    void writeSequenceNumber(long sequenceNumber) throws IOException {
+        channel.write(new Content(sequenceNumber, directoryStamp).encode(), 0);
+    }
+
+    void syncFile() throws IOException {
+        channel.truncate(PAYLOAD_BYTES + Integer.BYTES).force(true);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (channel) {
+            syncFile();
+        }
+    }
+}

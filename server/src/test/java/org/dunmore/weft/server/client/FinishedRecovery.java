@@ -1,0 +1,30 @@
+package org.dunmore.weft.server.client;
+
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The recovery of a server that has lost nothing. */
+public final class FinishedRecovery implements RecoveryGate {
+    @Override
+    public boolean isReady(@Nullable RoomId roomId) {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> awaitReady(@Nullable RoomId roomId, long timeoutMillis) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public boolean isRecovering(RoomId roomId) {
+        return false;
+    }
+
+    @Override
+    public RecoveryStatus getStatus() {
+        return new RecoveryStatus(null, false, 0, 0);
+    }
+}

@@ -1,0 +1,184 @@
+package org.dunmore.weft.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.storage.LogFileCheck.listLogs;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.server.storage.Database.Write;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+
+/** A loss of confirmed writes fails verification, which changes no file, and is recorded at the next start. */
+class LogDamageTest {
+    private static final int WRITE_COUNT = 40;
+
+    @TempDir
+    Path root;
+
+    private int copyCount;
+
+    @Test
+    void everyDamageThatLosesAWriteIsReported() throws IOException {
+        Path original = root.resolve("original");
+        Path crashed;
+        try (Database database = new Database(original)) {
+            writeValues(database, 1500);
+            crashed = copyDirectory(original);
+        }
+        Random random = new Random(1);
+        for (int round = 0; round < 32; round++) {
+            Path directory = copyDirectory(round % 8 < 4 ? original : crashed);
+            Path logFile = listLogs(directory).getLast();
+            byte[] log = Files.readAllBytes(logFile);
+            // The first rounds hit the length of the first record.
+            int offset = round < 8 ? 5 : random.nextInt(log.length - 8);
+            switch (round % 4) {
+                case 0 -> log[offset] ^= 0x40;
+                case 1 -> Arrays.fill(log, Math.max(0, offset - 5), offset + 2, (byte) 0);
+                default -> log = Arrays.copyOf(log, offset);
+            }
+            Files.write(logFile, log);
+            if (round % 4 == 3) {
+                Files.delete(logFile);
+            }
+            assertLossIsReported(directory);
+        }
+    }
+
+    @Test
+    void incompleteUnconfirmedWriteIsNoLoss() throws IOException {
+        Path directory = root.resolve("data");
+        try (Database database = new Database(directory)) {
+            writeValues(database, 10);
+            database.writeBatch(List.of(new Write(createKey(WRITE_COUNT), new byte[1000])), false);
+        }
+        Path logFile = listLogs(directory).getLast();
+        Files.write(logFile, Arrays.copyOf(Files.readAllBytes(logFile), (int) Files.size(logFile) - 500));
+
+        assertComplete(directory);
+    }
+
+    /** A crash during a flush leaves two logs. To replay the second without all of the first would corrupt the rooms. */
+    @Test
+    void damageToTheOlderOfTwoLogsLeavesAPrefixOfTheWrites() throws Exception {
+        Path crashed;
+        try (Database database = new Database(root.resolve("original"))) {
+            Field field = Database.class.getDeclaredField("rocks");
+            field.setAccessible(true);
+            RocksDB rocks = (RocksDB) field.get(database);
+            rocks.pauseBackgroundWork();
+            writeValues(database, 150_000);
+            crashed = copyDirectory(root.resolve("original"));
+            rocks.continueBackgroundWork();
+        }
+        assertThat(listLogs(crashed)).hasSize(2);
+        assertComplete(copyDirectory(crashed));
+        for (int length : new int[] {-1, 0, 1 << 20}) {
+            Path directory = copyDirectory(crashed);
+            Path logFile = listLogs(directory).getFirst();
+            if (length < 0) {
+                Files.delete(logFile);
+            } else {
+                Files.write(logFile, Arrays.copyOf(Files.readAllBytes(logFile), length));
+            }
+            assertLossIsReported(directory);
+        }
+    }
+
+    @Test
+    void recognizesACopyAndABackup() throws IOException {
+        Path directory = root.resolve("data");
+        Path backup;
+        try (Database database = new Database(directory)) {
+            backup = copyDirectory(database.createCheckpoint());
+        }
+        try (Database copy = new Database(copyDirectory(directory));
+                Database original = new Database(directory);
+                Database restored = new Database(backup)) {
+            assertThat(original.wasCopied()).isFalse();
+            assertThat(copy.wasCopied()).isTrue();
+            assertThat(readCause(copy)).isNull();
+            assertThat(readCause(restored)).isEqualTo(DataLoss.Cause.RESTORED_BACKUP);
+        }
+    }
+
+    private static void assertComplete(Path directory) {
+        Database.openForVerification(directory).close();
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (Database database = new Database(directory)) {
+                assertThat(listStoredIndexes(database)).hasSize(WRITE_COUNT);
+                assertThat(readCause(database)).isNull();
+            }
+        }
+    }
+
+    private static void assertLossIsReported(Path directory) throws IOException {
+        Map<Path, Integer> expectedFiles = hashFiles(directory);
+        assertThatThrownBy(() -> Database.openForVerification(directory))
+                .hasMessageContaining("confirmed writes are lost");
+        assertThat(hashFiles(directory)).isEqualTo(expectedFiles);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (Database database = new Database(directory)) {
+                List<Integer> indexes = listStoredIndexes(database);
+                assertThat(indexes)
+                        .hasSizeLessThan(WRITE_COUNT)
+                        .isEqualTo(IntStream.range(0, indexes.size()).boxed().toList());
+                assertThat(readCause(database)).isEqualTo(DataLoss.Cause.DAMAGED_LOG);
+            }
+        }
+    }
+
+    /** An empty synced batch follows each write, as when a request waits for an earlier unsynced one. */
+    private static void writeValues(Database database, int valueBytes) {
+        byte[] value = new byte[valueBytes];
+        Arrays.fill(value, (byte) 1);
+        for (int index = 0; index < WRITE_COUNT; index++) {
+            database.writeBatch(List.of(new Write(createKey(index), value)), false);
+            database.writeBatch(List.of(), true);
+        }
+    }
+
+    private static List<Integer> listStoredIndexes(Database database) {
+        return IntStream.range(0, WRITE_COUNT)
+                .filter(index -> database.get(createKey(index)) != null)
+                .boxed()
+                .toList();
+    }
+
+    private static byte[] createKey(int index) {
+        return Table.TAIL_ROWS.createKey(index);
+    }
+
+    private static DataLoss.@Nullable Cause readCause(Database database) {
+        DataLoss loss = DataLoss.readFrom(new OverlayStore(database));
+        return loss == null ? null : loss.cause();
+    }
+
+    private Path copyDirectory(Path source) throws IOException {
+        Path target = root.resolve("copy-" + copyCount++);
+        DataDirectories.copyFiles(source, target);
+        return target;
+    }
+
+    private static Map<Path, Integer> hashFiles(Path directory) throws IOException {
+        Map<Path, Integer> hashes = new HashMap<>();
+        for (Path file : DataDirectories.listEntries(directory)) {
+            hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+        }
+        return hashes;
+    }
+}
