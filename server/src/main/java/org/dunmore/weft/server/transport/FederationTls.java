@@ -13,6 +13,8 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
+import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -26,6 +28,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.Protocol;
+import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3 with federation certificates, as docs/identity.md specifies it. See journal/tls.md. */
 public final class FederationTls {
@@ -36,6 +39,11 @@ public final class FederationTls {
                 "jdk.tls.client.disableExtensions", "psk_key_exchange_modes,status_request,signature_algorithms_cert");
         System.setProperty("jdk.tls.server.disableExtensions", "signature_algorithms_cert");
     }
+
+    /** Offered only so that its servers complete the handshake, which gives their name and version. */
+    private static final String FORMER_WIRE_FORMAT = "weft/2";
+
+    private static final Pattern WIRE_FORMAT_PATTERN = Pattern.compile("weft/[0-9]{1,4}");
 
     private final TrustRoot trustRoot;
     private final SSLContext context;
@@ -62,19 +70,34 @@ public final class FederationTls {
         engine.setUseClientMode(client);
         SSLParameters parameters = new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
         parameters.setNeedClientAuth(true);
-        parameters.setApplicationProtocols(new String[] {Protocol.APPLICATION_PROTOCOL});
+        parameters.setApplicationProtocols(new String[] {Protocol.APPLICATION_PROTOCOL, FORMER_WIRE_FORMAT});
         parameters.setSignatureSchemes(new String[] {"ed25519"});
         parameters.setNamedGroups(new String[] {"x25519"});
         engine.setSSLParameters(parameters);
+        engine.setHandshakeApplicationProtocolSelector((_, offered) -> selectWireFormat(offered));
         return engine;
     }
 
-    /** Returns the peer of a completed handshake. */
+    private static @Nullable String selectWireFormat(List<String> offered) {
+        return offered.contains(Protocol.APPLICATION_PROTOCOL)
+                ? Protocol.APPLICATION_PROTOCOL
+                : offered.stream()
+                        .filter(WIRE_FORMAT_PATTERN.asMatchPredicate())
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Returns the peer of a completed handshake. Throws {@link WireFormatException} if its wire format differs. */
     ServerCertificate getPeer(SSLEngine engine) throws SSLException, CertificateException {
-        if (!Protocol.APPLICATION_PROTOCOL.equals(engine.getApplicationProtocol())) {
+        String wireFormat = engine.getApplicationProtocol();
+        if (!WIRE_FORMAT_PATTERN.matcher(wireFormat).matches()) {
             throw new SSLException("peer did not negotiate the ALPN protocol " + Protocol.APPLICATION_PROTOCOL);
         }
-        return verifyChain(engine.getSession().getPeerCertificates());
+        ServerCertificate peer = verifyChain(engine.getSession().getPeerCertificates());
+        if (!wireFormat.equals(Protocol.APPLICATION_PROTOCOL)) {
+            throw new WireFormatException(peer.name(), wireFormat);
+        }
+        return peer;
     }
 
     private ServerCertificate verifyChain(Certificate[] chain) throws CertificateException {

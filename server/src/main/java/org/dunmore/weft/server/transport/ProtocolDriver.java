@@ -2,13 +2,9 @@ package org.dunmore.weft.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +34,7 @@ public final class ProtocolDriver {
     private final AddressResolver resolver = new AddressResolver();
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
     private final Long2ObjectOpenHashMap<PeerConnection> connections = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<SocketDial> dials = new Long2ObjectOpenHashMap<>();
     private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
     private final TransportCounters counters = new TransportCounters();
     private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
@@ -129,11 +126,7 @@ public final class ProtocolDriver {
             case Effect.SetReading(long id, boolean enabled) ->
                 applyToConnection(
                         id, connection -> connection.getChannel().config().setAutoRead(enabled));
-            case Effect.Close(long id) ->
-                applyToConnection(id, connection -> {
-                    connections.remove(id);
-                    connection.abortConnection();
-                });
+            case Effect.Close(long id) -> closeConnection(id);
             case Effect.Sync(long token) -> {
                 var _ = commitGate.awaitDurable().thenRun(() -> deliverInput(() -> protocol.onSynced(token)));
             }
@@ -148,48 +141,43 @@ public final class ProtocolDriver {
         }
     }
 
+    private void closeConnection(long id) {
+        SocketDial dial = dials.remove(id);
+        if (dial != null) {
+            dial.result.cancel(false);
+        }
+        applyToConnection(id, PeerConnection::abortConnection);
+        connections.remove(id);
+    }
+
     private void dialAddress(long id, String address) {
         counters.dialCount++;
-        Channel channel;
-        try {
-            channel = new EpollSocketChannel();
-        } catch (ChannelException e) {
-            logWarning("cannot create a socket for " + address, e);
-            deliverInput(() -> protocol.onClosed(id));
-            return;
-        }
-        TcpOptions.configureSocket(channel);
-        channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
-        channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
-        PeerConnection connection = new PeerConnection(channel, tls, true, connectionListener);
-        connection.setId(id);
-        connections.put(id, connection);
-        var _ = eventLoop.register(channel);
+        SocketDial dial = new SocketDial(eventLoop, localAddress);
+        dials.put(id, dial);
+        var _ = dial.result.whenComplete((channel, failure) -> {
+            if (dials.remove(id) == null) {
+                return;
+            }
+            if (failure instanceof ChannelException) {
+                logWarning("cannot create a socket for " + address, failure);
+            }
+            deliverInput(failure == null ? () -> addDialedConnection(id, channel) : () -> protocol.onClosed(id));
+        });
         var _ = resolver.resolveAddress(address)
-                .whenCompleteAsync(
-                        (remote, failure) -> {
-                            if (failure != null) {
-                                connection.failConnection(failure);
-                            } else if (!connection.isClosed()) {
-                                connectSocket(connection, remote);
-                            }
+                .thenAcceptAsync(dial::connectSockets, eventLoop)
+                .exceptionallyAsync(
+                        failure -> {
+                            dial.result.completeExceptionally(failure);
+                            return null;
                         },
                         eventLoop);
     }
 
-    private void connectSocket(PeerConnection connection, InetSocketAddress remote) {
-        Channel channel = connection.getChannel();
-        boolean bindsSource = !localAddress.isAnyLocalAddress()
-                && localAddress.getAddress().length == remote.getAddress().getAddress().length;
-        channel.connect(remote, bindsSource ? new InetSocketAddress(localAddress, 0) : null)
-                .addListener(result -> {
-                    if (result.isSuccess() && channel.isActive()) {
-                        int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
-                        deliverInput(() -> protocol.onDialed(connection.getId(), roundTripMillis));
-                    } else {
-                        connection.failConnection(result.cause());
-                    }
-                });
+    private void addDialedConnection(long id, Channel channel) {
+        PeerConnection connection = new PeerConnection(channel, tls, true, connectionListener);
+        connection.setId(id);
+        connections.put(id, connection);
+        protocol.onDialed(id, TcpOptions.getRoundTripMillis(channel));
     }
 
     /** Logs at most one warning an interval, because anybody on the network can cause them. */
@@ -209,6 +197,7 @@ public final class ProtocolDriver {
         @Override
         public void onSecured(PeerConnection connection, ServerCertificate peer, int roundTripMillis) {
             counters.handshakeCount++;
+            counters.otherWireFormats.remove(peer.name());
             if (connection.isOutbound()) {
                 deliverInput(() -> protocol.onSecured(connection.getId(), peer));
             } else {
@@ -239,7 +228,13 @@ public final class ProtocolDriver {
 
         @Override
         public void onClosed(PeerConnection connection, @Nullable Throwable cause) {
-            if (cause instanceof SSLException && !connection.isSecured()) {
+            if (cause instanceof WireFormatException mismatch) {
+                counters.failedHandshakeCount++;
+                if (!mismatch.wireFormat.equals(
+                        counters.otherWireFormats.put(mismatch.serverName, mismatch.wireFormat))) {
+                    LOG.warn("{}", mismatch.getMessage());
+                }
+            } else if (cause instanceof SSLException && !connection.isSecured()) {
                 counters.failedHandshakeCount++;
                 logWarning("TLS handshake with " + connection.getChannel().remoteAddress() + " failed", cause);
             }

@@ -3,15 +3,21 @@ package org.dunmore.weft.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.federation.Effect;
@@ -102,6 +108,42 @@ class ProtocolDriverTest {
             assertThat(outsider.takeInput()).isEqualTo("closed 2");
             assertThat(alpha.inputs).isEmpty();
         }
+    }
+
+    @Test
+    void namesAPeerOfAnotherWireFormat() throws Exception {
+        SSLEngine engine = beta.tls.createEngine(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {"weft/99"});
+        engine.setSSLParameters(parameters);
+
+        Channel channel = dialFromBeta(List.of(alpha.address));
+        channel.pipeline().addLast(new SslHandler(engine));
+        assertThat(channel.closeFuture().await(30, TimeUnit.SECONDS)).isTrue();
+
+        assertThat(alpha.eventLoop
+                        .submit(() -> Map.copyOf(alpha.driver.getCounters().otherWireFormats))
+                        .get())
+                .isEqualTo(Map.of("beta", "weft/99"));
+        assertThat(alpha.inputs).isEmpty();
+    }
+
+    @Test
+    void deadAddressDoesNotHideAWorkingOne() throws Exception {
+        try (Socket notListening = new Socket()) {
+            notListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+
+            Channel channel =
+                    dialFromBeta(List.of((InetSocketAddress) notListening.getLocalSocketAddress(), alpha.address));
+
+            assertThat(channel.remoteAddress()).isEqualTo(alpha.address);
+        }
+    }
+
+    private Channel dialFromBeta(List<InetSocketAddress> addresses) throws Exception {
+        SocketDial dial = new SocketDial(beta.eventLoop, InetAddress.getLoopbackAddress());
+        beta.eventLoop.execute(() -> dial.connectSockets(addresses));
+        return dial.result.get(30, TimeUnit.SECONDS);
     }
 
     @Test

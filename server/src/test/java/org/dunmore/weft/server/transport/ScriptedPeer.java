@@ -32,13 +32,15 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
     volatile boolean partialFrameSeen;
     volatile long pollDelayMillis = Long.MAX_VALUE;
 
-    private final ProtocolDriver driver;
+    final FederationTls tls;
+    final ProtocolDriver driver;
+
     private List<Effect> effects = new ArrayList<>();
     private long nextInboundId = 1_000_000;
 
     ScriptedPeer(String name, CertificateAuthority issuer, TrustRoot trustRoot) {
         SigningKey key = SigningKey.generate();
-        FederationTls tls = new FederationTls(
+        tls = new FederationTls(
                 new ServerIdentity(issuer.issueCertificate(name, key.getPublicKey(), 1), key), trustRoot);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         driver = new ProtocolDriver(this, eventLoop, tls, loopback, this, cause -> inputs.add("failed " + cause));
