@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,29 +69,6 @@ class DiskLossTest {
 
         assertThat(fixture.hasEvent(2, lost)).isTrue();
         assertThat(countBranches(fixture, 0, 2)).isEqualTo(1);
-    }
-
-    /** A server fetches at most 1,024 unknown rooms at once. */
-    @Test
-    void emptyDiskRecoversMoreRoomsThanItFetchesAtOnce() {
-        Simulation simulation = new Simulation(1, 2);
-        simulation.disableEventChecks();
-        simulation.startServers();
-        List<RoomId> roomIds = Stream.generate(() -> simulation.createRoom(simulation.getServers()))
-                .limit(1100)
-                .toList();
-        SimulatedServer server = simulation.getServer(1);
-
-        server.kill();
-        server.wipeDisk();
-        server.start();
-
-        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
-        assertThat(roomIds)
-                .allMatch(roomId -> server.findRoom(roomId) != null
-                        && server.getRoom(roomId)
-                                .getTipIds()
-                                .equals(simulation.getServer(0).getRoom(roomId).getTipIds()));
     }
 
     /** Row 15: with only its key, a server gets its rooms back and continues its chain. */

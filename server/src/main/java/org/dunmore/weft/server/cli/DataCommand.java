@@ -77,6 +77,7 @@ abstract class DataCommand implements Callable<Integer> {
             Path staging = createStagingDirectory(target);
             try {
                 copyCheckpoint(config, staging);
+                Database.purgeBackup(staging);
                 String content = verifyDirectory(staging, config);
                 DataDirectories.renameDirectory(staging, target);
                 return "Saved " + content + " in " + target;

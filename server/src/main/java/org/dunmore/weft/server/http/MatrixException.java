@@ -15,7 +15,7 @@ public final class MatrixException extends RuntimeException {
         this(status, errorCode, message, 0);
     }
 
-    private MatrixException(int status, String errorCode, String message, long retryAfterMillis) {
+    public MatrixException(int status, String errorCode, String message, long retryAfterMillis) {
         super(message, null, false, false);
         this.status = status;
         this.errorCode = errorCode;

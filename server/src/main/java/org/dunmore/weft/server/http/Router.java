@@ -27,6 +27,7 @@ public final class Router {
 
     private final PathNode root = new PathNode();
     private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
+    private Interceptor interceptor = (request, handler) -> handler.handleRequest(request);
     private Function<Request, String> clientIdentifier = request -> request.getAddressId(Set.of());
 
     public Router addRoute(String method, String pattern, Handler handler) {
@@ -72,6 +73,10 @@ public final class Router {
         return clientIdentifier.apply(request);
     }
 
+    public void setInterceptor(Interceptor value) {
+        interceptor = value;
+    }
+
     /** Runs the matching handler, and passes exactly one response to {@code responder}. It does not retain the request. */
     public void routeRequest(Request request, Consumer<Response> responder) {
         Route route;
@@ -83,7 +88,7 @@ public final class Router {
         }
         CompletableFuture<Response> future;
         try {
-            future = route.handler.handleRequest(request);
+            future = interceptor.interceptRequest(request, route.handler);
         } catch (RuntimeException e) {
             future = CompletableFuture.failedFuture(e);
         }
@@ -155,6 +160,12 @@ public final class Router {
     @FunctionalInterface
     public interface AsyncHandler {
         CompletableFuture<Response> handleRequest(Request request);
+    }
+
+    /** Decides when the matching handler runs, and may replace its result. */
+    @FunctionalInterface
+    public interface Interceptor {
+        CompletableFuture<Response> interceptRequest(Request request, AsyncHandler handler);
     }
 
     private record Route(String name, AsyncHandler handler, Map<String, Integer> parameterIndexes) {}

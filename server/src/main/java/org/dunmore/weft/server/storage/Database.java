@@ -68,10 +68,11 @@ public final class Database implements AutoCloseable {
      * missing.
      */
     public Database(Path directory) {
-        this(directory, false);
+        this(directory, Mode.SERVE);
     }
 
-    private Database(Path directory, boolean readOnly) {
+    private Database(Path directory, Mode mode) {
+        boolean readOnly = mode == Mode.VERIFY;
         this.directory = directory;
         CommitMarker.Content confirmed;
         List<Path> logFiles;
@@ -99,7 +100,7 @@ public final class Database implements AutoCloseable {
         try {
             int version = readFormatVersion();
             String damage = describeLogDamage(confirmed, logDamaged && version > 0);
-            if (!readOnly) {
+            if (mode == Mode.SERVE) {
                 prepareForWrites(version, confirmed, damage);
             } else if (damage != null) {
                 throw new ConfigException(
@@ -113,7 +114,14 @@ public final class Database implements AutoCloseable {
 
     /** Opens an existing database without changing any file. Fails if the write-ahead log is damaged or incomplete. */
     static Database openForVerification(Path directory) {
-        return new Database(directory, true);
+        return new Database(directory, Mode.VERIFY);
+    }
+
+    /** Applies {@link #purgeDeletedData} to a copy of a checkpoint, which stays a backup. */
+    public static void purgeBackup(Path directory) {
+        try (Database database = new Database(directory, Mode.PURGE)) {
+            database.purgeDeletedData();
+        }
     }
 
     /** Returns whether the directory was copied since its last write, so that it may be an old snapshot. */
@@ -176,7 +184,8 @@ public final class Database implements AutoCloseable {
             if (!rocks.isOwningHandle()) {
                 throw new IOException("the database is closed");
             }
-            long requiredBytes = GroupCommitter.RESUME_BYTES
+            // Only a serving database has a marker, and needs a reserve for new messages.
+            long requiredBytes = (marker == null ? 0 : GroupCommitter.RESUME_BYTES)
                     + rocks.getLongProperty("rocksdb.live-sst-files-size")
                     + rocks.getLongProperty("rocksdb.live-blob-file-size");
             if (getFreeBytes() < requiredBytes) {
@@ -382,6 +391,12 @@ public final class Database implements AutoCloseable {
             reusedBatch.close();
             reusedBatch = null;
         }
+    }
+
+    private enum Mode {
+        SERVE,
+        VERIFY,
+        PURGE
     }
 
     /** A put, or a delete if {@code value} is null. */
