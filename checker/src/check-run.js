@@ -1,3 +1,4 @@
+import { checkCausality } from "./check-causality.js";
 import { checkExports } from "./check-exports.js";
 import { checkFinalReads, findFinalReplicas } from "./check-final-reads.js";
 import { checkRenderings } from "./check-renderings.js";
@@ -41,6 +42,7 @@ async function runChecks(directory, pool, report) {
   const run = new Run(directory);
   const exported = await checkExports(run, pool, report);
   if (exported === null) return;
+  for (const replicas of exported.replicas) checkCausality(replicas, report);
   const finalReplicas = findFinalReplicas(run, exported.replicas, report);
   const context = { run, report, ...exported, finalReplicas, lostStateKeys: new Set() };
   const missingLines = listRequiredLines(context);

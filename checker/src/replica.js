@@ -27,7 +27,7 @@ export class Replica {
     }
     this.tips = events.filter((event) => cited[event.index] === 0);
     const { stateGraph } = room;
-    this.frontier = stateGraph.mergeFrontiers(this.tips.map((tip) => tip.frontierAfter));
+    this.frontier = stateGraph.getFrontierBefore(stateGraph.mergeFrontiers(this.tips.map((tip) => tip.frontierAfter)));
     this.stateEvents = stateGraph.table.listEvents(stateGraph.getState(this.frontier));
     /** @type {CurrentModeration} */
     this.moderation = new CurrentModeration(this, possibleModeration);

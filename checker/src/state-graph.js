@@ -1,5 +1,6 @@
 // State frontiers and verdicts, as docs/permissions.md defines them.
 import { AuthorizationRules, authorizeRoot } from "./authorization.js";
+import { CausalReplay } from "./causal-replay.js";
 import { parseValidContent } from "./content.js";
 import { addBits, hasBit, uniteBits } from "./persistent-array.js";
 import { EMPTY_STATE, StateEventTable } from "./state.js";
@@ -11,16 +12,22 @@ import { resolveStates } from "./state-resolution.js";
  * @property {number} serial Unique in the room.
  * @property {StateEvent[]} events By ascending ordinal.
  * @property {import("./persistent-array.js").PersistentArray} ancestors The ordinals of the events' proper ancestors.
+ * @property {boolean} isLegacy Whether it precedes or follows a legacy event.
  * @property {import("./state.js").State | undefined} state Resolved on first use.
  */
-/** @typedef {{id: string, timestamp: number, sender: string, type: string, stateKey: string | null, content: string | null}} EventFields */
+/** @typedef {{id: string, format?: number, timestamp: number, sender: string, type: string, stateKey: string | null, content: string | null}} EventFields */
 
 /** @type {Frontier} */
-export const EMPTY_FRONTIER = { serial: 0, events: [], ancestors: undefined, state: EMPTY_STATE };
+export const EMPTY_FRONTIER = { serial: 0, events: [], ancestors: undefined, isLegacy: true, state: EMPTY_STATE };
 
 /** Whether `event` is in the frontier or is an ancestor of it. @param {Frontier} frontier @param {StateEvent} event */
 export function includesEvent(frontier, event) {
   return hasBit(frontier.ancestors, event.ordinal) || frontier.events.includes(event);
+}
+
+/** @param {Frontier} frontier */
+function requiresFullReplay(frontier) {
+  return !frontier.isLegacy && frontier.events.some((event) => event.isLegacy);
 }
 
 export class StateGraph {
@@ -45,19 +52,43 @@ export class StateGraph {
       const events = [...new Set(distinct.flatMap((input) => input.events))]
         .filter((event) => !hasBit(ancestors, event.ordinal))
         .sort((first, second) => first.ordinal - second.ordinal);
-      frontier = this.#internFrontier(events, ancestors);
+      frontier = this.#internFrontier(
+        events,
+        ancestors,
+        distinct.every((input) => input.isLegacy),
+      );
       this.#frontiersByInputs.set(key, frontier);
     }
     return frontier;
   }
 
-  /** @param {StateEvent[]} events @param {Frontier["ancestors"]} ancestors */
-  #internFrontier(events, ancestors) {
-    const key = events.map((event) => event.ordinal).join();
+  /** The frontier before an event of `format` whose cited events' frontiers merge to `merged`. @param {Frontier} merged */
+  getFrontierBefore(merged, format = 2) {
+    return format === 1 || !merged.isLegacy || merged === EMPTY_FRONTIER
+      ? merged
+      : this.#internFrontier(merged.events, merged.ancestors, false);
+  }
+
+  /** The events of `frontier` and their ancestors, in topological order. @param {Frontier} frontier */
+  listHistory(frontier) {
+    return this.table.events.filter((event) => includesEvent(frontier, event));
+  }
+
+  /** Whether `event` is outside the past of `frontier`, or legacy resolution has dropped it. @param {Frontier} frontier @param {StateEvent} event */
+  ignoresEvent(frontier, event) {
+    return (
+      !includesEvent(frontier, event) ||
+      (frontier.isLegacy && !this.getStateEvent(frontier, event.type, event.stateKey)?.hasInLineage(event))
+    );
+  }
+
+  /** @param {StateEvent[]} events @param {Frontier["ancestors"]} ancestors @param {boolean} isLegacy */
+  #internFrontier(events, ancestors, isLegacy) {
+    const key = [isLegacy, ...events.map((event) => event.ordinal)].join();
     let frontier = this.#frontiersByOrdinals.get(key);
     if (frontier === undefined) {
-      const state = events.length === 1 ? events[0].stateAfter : undefined;
-      frontier = { serial: ++this.#frontierCount, events, ancestors, state };
+      const state = events.length === 1 && events[0].isLegacy === isLegacy ? events[0].stateAfter : undefined;
+      frontier = { serial: ++this.#frontierCount, events, ancestors, isLegacy, state };
       this.#frontiersByOrdinals.set(key, frontier);
     }
     return frontier;
@@ -65,9 +96,15 @@ export class StateGraph {
 
   /** @param {Frontier} frontier */
   getState(frontier) {
-    if (frontier.state === undefined) {
+    const rules = /** @type {AuthorizationRules} */ (this.rules);
+    if (frontier.state === undefined && requiresFullReplay(frontier)) {
+      const [root, ...history] = this.listHistory(frontier);
+      const resolved = new CausalReplay(this.table, rules, history, () => undefined).replayEvents();
+      const changes = new Map([...resolved].map(([keyIndex, event]) => [keyIndex, event.ordinal]));
+      frontier.state = this.table.updateState(root.stateAfter, changes);
+    } else if (frontier.state === undefined) {
       const states = frontier.events.map((event) => event.stateAfter);
-      frontier.state = resolveStates(this.table, /** @type {AuthorizationRules} */ (this.rules), states);
+      frontier.state = resolveStates(this.table, rules, states, frontier.isLegacy);
       this.resolutionCount++;
     }
     return frontier.state;
@@ -77,7 +114,7 @@ export class StateGraph {
   getStateEvent(frontier, type, stateKey) {
     const keyIndex = this.table.getKeyIndex(type, stateKey);
     if (keyIndex === 0) return undefined;
-    if (frontier.state === undefined) {
+    if (frontier.state === undefined && !requiresFullReplay(frontier)) {
       const first = this.table.getEvent(frontier.events[0].stateAfter, keyIndex);
       if (first && frontier.events.every((event) => this.table.getEvent(event.stateAfter, keyIndex) === first)) {
         return first;
@@ -91,7 +128,7 @@ export class StateGraph {
    * @param {EventFields} event @param {Frontier} frontier
    * @returns {Frontier | null} The frontier after the event, or null if it is rejected.
    */
-  applyEvent({ id, timestamp, sender, type, stateKey, content: contentText }, frontier) {
+  applyEvent({ id, format, timestamp, sender, type, stateKey, content: contentText }, frontier) {
     const content = stateKey === null ? {} : parseValidContent(contentText);
     if (content === null) return null;
     const followsRootOnly = frontier.events.length === 1 && frontier.events[0].ordinal === 1;
@@ -105,6 +142,8 @@ export class StateGraph {
     if (stateKey === null) return frontier;
     const event = this.table.addEvent({ ...candidate, stateKey }, this.getState(frontier));
     const ordinals = frontier.events.map((ancestor) => ancestor.ordinal);
-    return this.#internFrontier([event], addBits(frontier.ancestors, ordinals));
+    event.ancestors = addBits(frontier.ancestors, ordinals);
+    event.isLegacy = format === 1 && frontier.isLegacy;
+    return this.#internFrontier([event], event.ancestors, event.isLegacy);
   }
 }

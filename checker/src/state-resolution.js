@@ -1,6 +1,8 @@
-// State resolution v2.1 as docs/permissions.md defines it. Comments give the step numbers.
+// State resolution as docs/resolution.md defines it.
+import { CausalReplay } from "./causal-replay.js";
 import { POWER_LEVELS } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";
+import { sortByMainline } from "./mainline.js";
 import { getValue, visitDifferences } from "./persistent-array.js";
 import { sortTopologically } from "./topological-sort.js";
 
@@ -73,7 +75,7 @@ function findAuthPaths(table, sources, targets, isInAnyAuthChain) {
   return pathEvents;
 }
 
-/** Step 2. @param {StateEvent[]} events @param {AuthorizationRules} rules */
+/** @param {StateEvent[]} events @param {AuthorizationRules} rules */
 function sortByPower(events, rules) {
   const indexes = new Map(events.map((event, index) => [event, index]));
   const items = events.map((event) => ({
@@ -89,37 +91,11 @@ function sortByPower(events, rules) {
   ).map((item) => item.event);
 }
 
-/** Steps 3 and 4. @param {StateEvent[]} events @param {StateEvent | undefined} mainlineHead */
-function sortByMainline(events, mainlineHead) {
-  /** @type {Map<StateEvent, number>} */
-  const depths = new Map();
-  /** @param {StateEvent | undefined} levelsEvent */
-  function getDepth(levelsEvent) {
-    const visited = [];
-    let depth;
-    for (let event = levelsEvent; event && depth === undefined; event = event.levelsEvent) {
-      visited.push(event);
-      depth = depths.get(event) ?? (mainlineHead?.hasInMainline(event) ? event.mainlineLength : undefined);
-    }
-    for (const event of visited) depths.set(event, depth ?? 0);
-    return depth ?? 0;
-  }
-  return events
-    .map((event) => ({ event, depth: getDepth(event.levelsEvent) }))
-    .sort((first, second) => first.depth - second.depth || compareEvents(first.event, second.event))
-    .map((item) => item.event);
-}
-
-/** @param {StateEventTable} table @param {AuthorizationRules} rules @param {State[]} states At least one. */
-export function resolveStates(table, rules, states) {
-  const base = states[states.length - 1];
-  const { conflictedKeys, conflictedEvents, authDifference } = findDifferences(table, states);
-  /** @param {StateEvent} event */
-  const isInAnyAuthChain = (event) =>
-    getValue(base.referenceCounts, event.ordinal) > 0 || authDifference.hasEvent(event);
-  const fullSet = findAuthPaths(table, conflictedEvents.events, conflictedEvents.events, isInAnyAuthChain);
-  for (const event of authDifference.events) fullSet.addEvent(event);
-
+/**
+ * @param {StateEventTable} table @param {AuthorizationRules} rules @param {StateEvent[]} events
+ * @param {(event: StateEvent) => boolean} isInAnyAuthChain
+ */
+function replayLegacyEvents(table, rules, events, isInAnyAuthChain) {
   /** @type {Map<number, StateEvent>} */
   const partialState = new Map();
   /** @param {StateEvent} event */
@@ -131,25 +107,42 @@ export function resolveStates(table, rules, states) {
     if (isAuthorized) partialState.set(event.keyIndex, event);
   }
 
-  const { events } = fullSet;
   const powerClosure = findAuthPaths(
     table,
     events.filter((event) => event.isPowerEvent),
     events.filter((event) => !event.isPowerEvent),
     isInAnyAuthChain,
-  ); // 1
+  );
   const powerEvents = events.filter((event) => powerClosure.hasEvent(event));
   const otherEvents = events.filter((event) => !powerClosure.hasEvent(event));
   sortByPower(powerEvents, rules).forEach(replayEvent);
   sortByMainline(otherEvents, partialState.get(table.getKeyIndex(POWER_LEVELS, ""))).forEach(replayEvent);
 
+  return partialState;
+}
+
+/** @param {StateEventTable} table @param {AuthorizationRules} rules @param {State[]} states At least one. @param {boolean} isLegacy */
+export function resolveStates(table, rules, states, isLegacy) {
+  const base = states[states.length - 1];
+  const { conflictedKeys, conflictedEvents, authDifference } = findDifferences(table, states);
+  /** @param {StateEvent} event */
+  const isInAnyAuthChain = (event) =>
+    getValue(base.referenceCounts, event.ordinal) > 0 || authDifference.hasEvent(event);
+  const fullSet = findAuthPaths(table, conflictedEvents.events, conflictedEvents.events, isInAnyAuthChain);
+  for (const event of authDifference.events) fullSet.addEvent(event);
+
+  /** @param {number} keyIndex */
+  const getUnconflicted = (keyIndex) => (conflictedKeys.has(keyIndex) ? undefined : table.getEvent(base, keyIndex));
+  const partialState = isLegacy
+    ? replayLegacyEvents(table, rules, fullSet.events, isInAnyAuthChain)
+    : new CausalReplay(table, rules, fullSet.events, getUnconflicted).replayEvents();
+
   /** @type {Map<number, number>} */
-  const changes = new Map(); // 5
+  const changes = new Map();
   for (const keyIndex of [...conflictedKeys, ...partialState.keys()]) {
     const baseOrdinal = getValue(base.entries, keyIndex);
     const ordinal = partialState.get(keyIndex)?.ordinal ?? 0;
-    const isUnconflicted = baseOrdinal !== 0 && !conflictedKeys.has(keyIndex);
-    if (!isUnconflicted && ordinal !== baseOrdinal) changes.set(keyIndex, ordinal);
+    if (!getUnconflicted(keyIndex) && ordinal !== baseOrdinal) changes.set(keyIndex, ordinal);
   }
   return table.updateState(base, changes);
 }

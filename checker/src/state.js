@@ -1,6 +1,6 @@
 // Accepted state events, and immutable states that maintain their own auth chain.
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
-import { getValue, setValues, visitDifferences } from "./persistent-array.js";
+import { getValue, hasBit, setValues, visitDifferences } from "./persistent-array.js";
 
 /** @typedef {import("./persistent-array.js").PersistentArray} PersistentArray */
 /** @typedef {import("./authorization.js").Candidate & {id: string, timestamp: number, stateKey: string}} StateFields */
@@ -23,16 +23,19 @@ export class StateEvent {
   /** The events that have this one as an auth event and can be auth events themselves, by ascending ordinal. @type {StateEvent[]} */
   authChildren = [];
   stateAfter = EMPTY_STATE;
-  /** The event with the same key in the state before. @type {StateEvent | undefined} */
-  replaced;
+  /** The ordinals of the proper ancestors. @type {PersistentArray} */
+  ancestors;
+  /** Whether this event and all its ancestors have format 1. */
+  isLegacy = false;
 
   /**
    * @param {StateFields} fields
    * @param {number} ordinal From 1, in topological order.
    * @param {number} keyIndex
    * @param {StateEvent[]} authEvents
+   * @param {StateEvent | undefined} replaced The event with the same key in the state before.
    */
-  constructor(fields, ordinal, keyIndex, authEvents) {
+  constructor(fields, ordinal, keyIndex, authEvents, replaced) {
     this.id = fields.id;
     this.timestamp = fields.timestamp;
     this.sender = fields.sender;
@@ -48,29 +51,37 @@ export class StateEvent {
       hasEmptyKey(this, JOIN_RULES) ||
       this.type === SEAL ||
       (this.type === MEMBER && this.sender !== this.stateKey && ["leave", "ban"].includes(this.content.membership));
-    /** @type {StateEvent | undefined} */
-    const parent = authEvents.find((event) => event.type === POWER_LEVELS);
     /** The power levels event among the auth events. @type {StateEvent | undefined} */
-    this.levelsEvent = parent;
-    /** For a power levels event, the length of its mainline. @type {number} */
-    this.mainlineLength = (parent?.mainlineLength ?? 0) + 1;
-    const jump = parent?.mainlineJump;
+    this.levelsEvent = authEvents.find((event) => event.type === POWER_LEVELS);
+    /** @type {StateEvent | undefined} */
+    this.replaced = replaced;
+    /** @type {number} */
+    this.lineageLength = (replaced?.lineageLength ?? 0) + 1;
+    const jump = replaced?.lineageJump;
     const hasEqualJumps =
-      parent && jump && 2 * jump.mainlineLength === parent.mainlineLength + (jump.mainlineJump?.mainlineLength ?? 0);
-    /** A skew-binary jump pointer along the mainline, for logarithmic look-ups. @type {StateEvent | undefined} */
-    this.mainlineJump = hasEqualJumps ? jump.mainlineJump : parent;
+      replaced && jump && 2 * jump.lineageLength === replaced.lineageLength + (jump.lineageJump?.lineageLength ?? 0);
+    /** A skew-binary jump pointer along the lineage, for logarithmic look-ups. @type {StateEvent | undefined} */
+    this.lineageJump = hasEqualJumps ? jump.lineageJump : replaced;
   }
 
-  /** Whether the mainline of this power levels event includes `other`. @param {StateEvent} other */
-  hasInMainline(other) {
+  /** @param {StateEvent} other */
+  hasAncestor(other) {
+    return hasBit(this.ancestors, other.ordinal);
+  }
+
+  /** Returns the first event of the lineage after the prefix for which `isSkipped` holds. @param {(event: StateEvent) => boolean} isSkipped */
+  skipLineage(isSkipped) {
     /** @type {StateEvent | undefined} */
     let event = this;
-    while (event && event.mainlineLength > other.mainlineLength) {
-      /** @type {StateEvent | undefined} */
-      const jump = event.mainlineJump;
-      event = jump && jump.mainlineLength >= other.mainlineLength ? jump : event.levelsEvent;
+    while (event && isSkipped(event)) {
+      event = event.lineageJump && isSkipped(event.lineageJump) ? event.lineageJump : event.replaced;
     }
-    return event === other;
+    return event;
+  }
+
+  /** @param {StateEvent} other */
+  hasInLineage(other) {
+    return this.skipLineage((event) => event.lineageLength > other.lineageLength) === other;
   }
 }
 
@@ -100,21 +111,31 @@ export class StateEventTable {
     return events;
   }
 
+  /** The indexes of the keys that the rules read for an event. @param {StateFields} fields */
+  listAuthKeys({ type, stateKey, sender, content }) {
+    const authKeys = new Set([this.getKeyIndex(POWER_LEVELS, ""), this.getKeyIndex(MEMBER, sender)]);
+    if (type === MEMBER || type === SEAL) authKeys.add(this.getKeyIndex(type, stateKey));
+    if (type === MEMBER && ["join", "invite", "knock"].includes(content.membership)) {
+      authKeys.add(this.getKeyIndex(JOIN_RULES, ""));
+    }
+    return [...authKeys];
+  }
+
   /** @param {StateFields} fields @param {State} stateBefore */
   addEvent(fields, stateBefore) {
-    const { type, stateKey, sender, content } = fields;
+    const { type, stateKey } = fields;
     if (this.getKeyIndex(type, stateKey) === 0) {
       this.#keyIndexes.set(type, (this.#keyIndexes.get(type) ?? new Map()).set(stateKey, ++this.#keyCount));
     }
     const keyIndex = this.getKeyIndex(type, stateKey);
-    const authKeys = new Set([this.getKeyIndex(POWER_LEVELS, ""), this.getKeyIndex(MEMBER, sender)]);
-    if (type === MEMBER || type === SEAL) authKeys.add(keyIndex);
-    if (type === MEMBER && ["join", "invite", "knock"].includes(content.membership)) {
-      authKeys.add(this.getKeyIndex(JOIN_RULES, ""));
-    }
-    const authEvents = [...authKeys].flatMap((authKey) => this.getEvent(stateBefore, authKey) ?? []);
-    const event = new StateEvent(fields, this.events.length, keyIndex, authEvents);
-    event.replaced = this.getEvent(stateBefore, keyIndex);
+    const authEvents = this.listAuthKeys(fields).flatMap((authKey) => this.getEvent(stateBefore, authKey) ?? []);
+    const event = new StateEvent(
+      fields,
+      this.events.length,
+      keyIndex,
+      authEvents,
+      this.getEvent(stateBefore, keyIndex),
+    );
     this.events.push(event);
     if ([MEMBER, POWER_LEVELS, JOIN_RULES, SEAL].includes(type)) {
       for (const authEvent of authEvents) authEvent.authChildren.push(event);

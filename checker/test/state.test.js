@@ -25,7 +25,7 @@ class DifferentialRoom {
 
   addEvent(sender, type, stateKey, content, cited = this.events.slice(-1), timestamp = this.events.length) {
     const id = String((this.events.length * 37) % 1009).padStart(4, "0");
-    const event = { id, sender, type, stateKey, content, cited, timestamp };
+    const event = { id, format: 1, sender, type, stateKey, content, cited, timestamp };
     evaluateEvent(event, this.rules);
     const frontier = this.graph.mergeFrontiers(cited.map((other) => other.frontierAfter));
     const frontierAfter = this.graph.applyEvent({ ...event, content: JSON.stringify(content) }, frontier);
@@ -63,7 +63,7 @@ test("the later timestamp wins at equal depth, and the greater depth wins before
   assert.equal(room.getResolvedEvent([late, deep], "m.room.topic", ""), deep);
 });
 
-test("random forked histories resolve as the literal definition does", () => {
+test("random forked histories of format 1 resolve as the literal definition does", () => {
   let resolutionCount = 0;
   for (let seed = 1; seed <= 150; seed++) {
     const random = createRandom(seed);

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
@@ -32,6 +33,9 @@ final class AuthGraph {
     static final int JOIN_RULES_ROLE = 3;
     static final int ROLE_COUNT = 4;
 
+    /** Set in the stored timestamp of an event that is not a legacy event. */
+    private static final long CAUSAL_FLAG = 1L << 62;
+
     final StateKeyTable keys = new StateKeyTable();
 
     private final WorkCounter work;
@@ -48,6 +52,12 @@ final class AuthGraph {
     private long[] updateStamps = new long[0];
 
     private long updateCount;
+
+    /** Chooses what a replayed event reads. */
+    interface AuthSelector {
+        /** Returns the event, or NONE, that the event {@code index} reads for {@code keyIndex}, the key of {@code role}. */
+        int selectAuthEvent(int index, int keyIndex, int role);
+    }
 
     AuthGraph(WorkCounter work) {
         this.work = work;
@@ -89,8 +99,36 @@ final class AuthGraph {
                 : events.get(Math.max(index, 0)).change.powerLevels();
     }
 
+    /** Applies the authorization rules to {@code event}, with the auth events that {@code selector} chooses. */
+    boolean isAuthorized(StateEvent event, AuthSelector selector) {
+        StateChange change = event.change;
+        int levels = selector.selectAuthEvent(event.index, StateKeyTable.POWER_LEVELS_INDEX, POWER_LEVELS_ROLE);
+        int joinRules = change.dependsOnJoinRule()
+                ? selector.selectAuthEvent(event.index, StateKeyTable.JOIN_RULES_INDEX, JOIN_RULES_ROLE)
+                : NONE;
+        int sender = selector.selectAuthEvent(event.index, change.sender().index(), SENDER_ROLE);
+        // The rules for a seal read no membership of its target.
+        int target =
+                change.isSeal() || change.target().index() == change.sender().index()
+                        ? sender
+                        : selector.selectAuthEvent(event.index, change.target().index(), TARGET_ROLE);
+        String violation = AuthRules.findStateViolation(
+                change,
+                getPowerLevels(levels),
+                StateEvent.getJoinRule(findEvent(joinRules)),
+                StateEvent.getMembershipOrNone(findEvent(sender)),
+                StateEvent.getMembershipOrNone(findEvent(target)));
+        return violation == null;
+    }
+
     /** Appends {@code event} with the auth events that it selects from {@code stateBefore}. */
-    StateEvent addEvent(Event event, int position, StateChange change, int frontierBefore, RoomState stateBefore) {
+    StateEvent addEvent(
+            Event event,
+            int position,
+            StateChange change,
+            int frontierBefore,
+            RoomState stateBefore,
+            boolean isLegacy) {
         StateEvent replaced = stateBefore.getByKeyIndex(change.key().index());
         boolean citesReplaced = change.isSeal()
                 || (change.membership() != Membership.NONE
@@ -101,20 +139,35 @@ final class AuthGraph {
             citesReplaced ? getIndex(replaced) : NONE,
             change.dependsOnJoinRule() ? getIndex(stateBefore.getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX)) : NONE
         };
-        return appendEvent(event.id(), position, event.timestamp(), change, frontierBefore, replaced, authIndexes);
+        return appendEvent(
+                event.id(),
+                position,
+                event.timestamp() | (isLegacy ? 0 : CAUSAL_FLAG),
+                change,
+                frontierBefore,
+                replaced,
+                authIndexes);
     }
 
     private StateEvent appendEvent(
             EventId id,
             int position,
-            long timestamp,
+            long storedTimestamp,
             StateChange change,
             int frontierBefore,
             @Nullable StateEvent replaced,
             int[] authIndexes) {
         long senderLevel = getPowerLevels(authIndexes[POWER_LEVELS_ROLE]).getUserLevel(change.sender());
-        StateEvent event =
-                new StateEvent(size(), id, position, timestamp, change, frontierBefore, replaced, senderLevel);
+        StateEvent event = new StateEvent(
+                size(),
+                id,
+                position,
+                storedTimestamp & ~CAUSAL_FLAG,
+                (storedTimestamp & CAUSAL_FLAG) == 0,
+                change,
+                frontierBefore,
+                replaced,
+                senderLevel);
         for (int authIndex : authIndexes) {
             nextInboundEdges.add(authIndex == NONE ? NONE : firstInboundEdges.set(authIndex, edgeTargets.size()));
             edgeTargets.add(authIndex);
@@ -125,7 +178,7 @@ final class AuthGraph {
         return event;
     }
 
-    private static int getIndex(@Nullable StateEvent event) {
+    static int getIndex(@Nullable StateEvent event) {
         return event == null ? NONE : event.index;
     }
 
@@ -212,7 +265,8 @@ final class AuthGraph {
                 writer.writeVarint(getAuthIndex(event.index, role) + 1L);
             }
             event.getId().write(writer);
-            writer.writeVarint(event.getPosition()).writeLong(event.getTimestamp());
+            writer.writeVarint(event.getPosition())
+                    .writeLong(event.getTimestamp() | (event.isLegacy ? 0 : CAUSAL_FLAG));
             int levelsIndex = getAuthIndex(event.index, POWER_LEVELS_ROLE);
             event.change.write(event.index == 0 ? PowerLevels.NONE : getPowerLevels(levelsIndex), writer);
             writer.writeVarint(event.frontierBefore).writeVarint(getIndex(event.replaced) + 1L);

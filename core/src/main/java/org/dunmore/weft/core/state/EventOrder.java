@@ -1,6 +1,12 @@
 package org.dunmore.weft.core.state;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The orderings of state resolution. */
 final class EventOrder {
@@ -11,13 +17,53 @@ final class EventOrder {
         return order != 0 ? order : left.getId().compareTo(right.getId());
     }
 
+    /** Returns the selected events of {@code indexes} in the mainline order of {@code levelsIndex}, which may be NONE. */
+    static StateEvent[] sortByMainline(
+            AuthGraph graph, IntArrayList indexes, IntPredicate isSelected, int levelsIndex) {
+        StateEvent[] events = new StateEvent[indexes.size()];
+        int[] depths = new int[indexes.size()];
+        Int2IntMap depthsByLevels = new Int2IntOpenHashMap(4);
+        IntUnaryOperator computeDepth =
+                cited -> countSharedLineage(graph.findEvent(cited), graph.findEvent(levelsIndex));
+        int count = 0;
+        for (int i = 0; i < indexes.size(); i++) {
+            int index = indexes.getInt(i);
+            if (isSelected.test(index)) {
+                depths[count] = depthsByLevels.computeIfAbsent(
+                        graph.getAuthIndex(index, AuthGraph.POWER_LEVELS_ROLE), computeDepth);
+                events[count++] = graph.getEvent(index);
+            }
+        }
+        return sortByDepth(events, depths, count);
+    }
+
+    /** Returns the number of events that the lineages of {@code left} and {@code right} share. */
+    static int countSharedLineage(@Nullable StateEvent left, @Nullable StateEvent right) {
+        while (left != null && right != null && left.index != right.index) {
+            if (left.lineageLength > right.lineageLength) {
+                left = stepTowardLength(left, right.lineageLength);
+            } else if (right.lineageLength > left.lineageLength) {
+                right = stepTowardLength(right, left.lineageLength);
+            } else {
+                boolean canJump = AuthGraph.getIndex(left.lineageJump) != AuthGraph.getIndex(right.lineageJump);
+                left = canJump ? left.lineageJump : left.replaced;
+                right = canJump ? right.lineageJump : right.replaced;
+            }
+        }
+        return right == null ? 0 : StateEvent.getLineageLength(left);
+    }
+
+    private static @Nullable StateEvent stepTowardLength(StateEvent event, int lineageLength) {
+        return StateEvent.getLineageLength(event.lineageJump) >= lineageLength ? event.lineageJump : event.replaced;
+    }
+
     /**
      * Returns the first {@code count} events by ascending depth, timestamp and ID.
      *
      * <p>Sorts primitive keys that hold the depth, as many high bits of the timestamp as fit, and the array index. Only
      * events whose keys tie are compared as objects.
      */
-    static StateEvent[] sortByDepth(StateEvent[] events, int[] depths, int count) {
+    private static StateEvent[] sortByDepth(StateEvent[] events, int[] depths, int count) {
         long minTimestamp = Long.MAX_VALUE;
         long maxTimestamp = 0;
         int maxDepth = 0;

@@ -49,6 +49,10 @@ final class FrontierMerger {
         if (distinctCount <= 1) {
             return distinctCount == 0 ? StateGraph.EMPTY_FRONTIER : frontiers[0];
         }
+        boolean isLegacy = true;
+        for (int i = 0; i < distinctCount && isLegacy; i++) {
+            isLegacy = table.isLegacy(frontiers[i]);
+        }
         // An old input is usually inside the past of the newest one, and its own past is then not needed.
         int newest = findNewestFrontier(frontiers, distinctCount);
         Ancestry ancestry = getAncestry(newest);
@@ -57,13 +61,24 @@ final class FrontierMerger {
         while (frontiers[cursor] == newest
                 || isCovered(getElements(frontiers[cursor]), newestElements, ancestry.past)) {
             if (++cursor == distinctCount) {
-                return newest;
+                return isLegacy ? newest : upgradeFrontier(newest);
             }
         }
-        return createMerge(IntArrayList.wrap(frontiers, distinctCount));
+        return createMerge(IntArrayList.wrap(frontiers, distinctCount), isLegacy);
     }
 
-    private int createMerge(IntArrayList inputs) {
+    /** Returns the frontier with the elements of {@code frontier} that is not legacy, or the empty frontier. */
+    int upgradeFrontier(int frontier) {
+        return table.isLegacy(frontier) && frontier != StateGraph.EMPTY_FRONTIER
+                ? createMerge(IntArrayList.of(frontier), false)
+                : frontier;
+    }
+
+    PersistentBitSet getPast(int frontier) {
+        return getAncestry(frontier).past;
+    }
+
+    private int createMerge(IntArrayList inputs, boolean isLegacy) {
         PersistentBitSet.Editor past = PersistentBitSet.EMPTY.edit();
         IntArrayList uncachedInputs = new IntArrayList();
         int[][] inputElements = new int[inputs.size()][];
@@ -80,7 +95,7 @@ final class FrontierMerger {
         uncachedInputs.forEach(input -> addPast(past, input));
         PersistentBitSet mergedPast = past.build();
         int[] elements = findMaximalElements(inputElements, mergedPast);
-        int merged = table.internFrontier(elements, inputs);
+        int merged = table.internFrontier(elements, inputs, isLegacy);
         boolean isWide = elements.length > FrontierTable.MAX_LISTED_ELEMENTS;
         ancestries.put(merged, new Ancestry(mergedPast, isWide ? null : elements));
         if (isWide) {
@@ -202,7 +217,7 @@ final class FrontierMerger {
     }
 
     /** Adds the past of {@code frontier} to {@code past}, which holds the ancestors of each of its events. */
-    private void addPast(PersistentBitSet.Editor past, int frontier) {
+    void addPast(PersistentBitSet.Editor past, int frontier) {
         work.addOperations(1, 200);
         // The search stops at cached pasts and at known ancestors. Its stack holds frontiers that are in the past.
         IntArrayList stack = new IntArrayList();

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -14,14 +15,21 @@ import org.dunmore.weft.core.crypto.Sha256;
  * <p>ID 0 is the empty frontier. An odd ID is a single state event and needs no record. Any other ID names a record
  * that lists the indexes of its elements. A <em>wide</em> frontier's record instead has a digest of that list and the
  * IDs of the frontiers that were merged, so no event adds more than a fixed number of bytes.
+ *
+ * <p>A <em>legacy</em> frontier precedes or follows a legacy event. The same elements before any other event have
+ * another state, and so another ID, whose record may list a single element.
  */
 final class FrontierTable {
     static final int MAX_LISTED_ELEMENTS = 160;
+
+    /** Precedes the element count, which is never 0, in the record of a frontier that is not legacy. */
+    private static final int CAUSAL_MARKER = 0;
 
     // Peers choose the elements, so the hash is seeded. The seed affects no result or iteration order.
     private final long hashSeed = HashCommon.murmurHash3((long) System.identityHashCode(this));
     private final IntArrayList recordOffsets = new IntArrayList();
     private final ByteWriter identity = new ByteWriter();
+    private final BitSet causalFrontiers = new BitSet();
 
     private byte[] records = new byte[0];
     private int recordBytes;
@@ -52,6 +60,15 @@ final class FrontierTable {
         return recordOffsets.size();
     }
 
+    boolean isLegacy(int frontier) {
+        return !causalFrontiers.get(frontier);
+    }
+
+    /** Registers the frontier after {@code event}, and replaces that of a rolled-back event with the same index. */
+    void addSingleton(StateEvent event) {
+        causalFrontiers.set(getSingleton(event.index), !event.isLegacy);
+    }
+
     /** Returns the element with the greatest index. */
     int getNewestElement(int frontier) {
         return isSingleton(frontier)
@@ -65,7 +82,7 @@ final class FrontierTable {
         }
         ByteReader reader = openIdentity(frontier);
         reader.readVarint();
-        return reader.readVarint() > MAX_LISTED_ELEMENTS;
+        return readElementCount(reader) > MAX_LISTED_ELEMENTS;
     }
 
     /** Returns the elements, descending, of a frontier that is neither empty nor wide. */
@@ -75,7 +92,7 @@ final class FrontierTable {
         }
         ByteReader reader = openIdentity(frontier);
         int newest = reader.readVarint();
-        int[] elements = new int[reader.readVarint()];
+        int[] elements = new int[readElementCount(reader)];
         elements[0] = newest;
         for (int i = 1; i < elements.length; i++) {
             elements[i] = elements[i - 1] - reader.readVarint();
@@ -96,14 +113,17 @@ final class FrontierTable {
     }
 
     /** Returns the ID of the frontier of {@code elements}, which are descending and result from {@code inputs}. */
-    int internFrontier(int[] elements, IntArrayList inputs) {
-        if (elements.length == 1) {
+    int internFrontier(int[] elements, IntArrayList inputs, boolean isLegacy) {
+        if (elements.length == 1 && isLegacy == isLegacy(getSingleton(elements[0]))) {
             return getSingleton(elements[0]);
         }
         boolean isWide = elements.length > MAX_LISTED_ELEMENTS;
         identity.clear();
-        int headerLength =
-                identity.writeVarint(elements[0]).writeVarint(elements.length).size();
+        identity.writeVarint(elements[0]);
+        if (!isLegacy) {
+            identity.writeVarint(CAUSAL_MARKER);
+        }
+        int headerLength = identity.writeVarint(elements.length).size();
         for (int i = 1; i < elements.length; i++) {
             identity.writeVarint(elements[i - 1] - elements[i]);
         }
@@ -126,6 +146,7 @@ final class FrontierTable {
         recordOffsets.add(recordBytes);
         appendBytes(record.getBuffer(), 0, record.size());
         indexRecords();
+        causalFrontiers.set(2 * size(), !isLegacy);
         return 2 * size();
     }
 
@@ -152,9 +173,16 @@ final class FrontierTable {
         appendBytes(section.getBuffer(), section.getOffset(), section.getRemaining());
         while (section.getRemaining() > 0) {
             recordOffsets.add(section.getOffset() + offsetShift);
-            section.skip(section.readVarint());
+            ByteReader header = section.readSection();
+            header.readVarint();
+            causalFrontiers.set(2 * size(), header.readVarint() == CAUSAL_MARKER);
             section.skip(section.readVarint());
         }
+    }
+
+    private static int readElementCount(ByteReader reader) {
+        int value = reader.readVarint();
+        return value == CAUSAL_MARKER ? reader.readVarint() : value;
     }
 
     private void appendBytes(byte[] bytes, int offset, int length) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.state;
 
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.JoinRule;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
@@ -11,6 +12,9 @@ public final class StateEvent {
     /** The event's number among the room's state events. Causal ancestors have lower numbers. */
     final int index;
 
+    /** Whether this event and all its ancestors have format 1. */
+    final boolean isLegacy;
+
     final StateChange change;
     final int frontierBefore;
 
@@ -19,6 +23,12 @@ public final class StateEvent {
 
     /** The sender's power level in the state before this event. */
     final long senderLevel;
+
+    /** The number of events in the <em>lineage</em>: this event, {@link #replaced}, the event that it replaced, and so on. */
+    final int lineageLength;
+
+    /** A skew-binary jump pointer along the lineage, for searches in logarithmic time. */
+    final @Nullable StateEvent lineageJump;
 
     private final EventId id;
     private final int position;
@@ -29,6 +39,7 @@ public final class StateEvent {
             EventId id,
             int position,
             long timestamp,
+            boolean isLegacy,
             StateChange change,
             int frontierBefore,
             @Nullable StateEvent replaced,
@@ -37,10 +48,17 @@ public final class StateEvent {
         this.id = id;
         this.position = position;
         this.timestamp = timestamp;
+        this.isLegacy = isLegacy;
         this.change = change;
         this.frontierBefore = frontierBefore;
         this.replaced = replaced;
         this.senderLevel = senderLevel;
+        lineageLength = getLineageLength(replaced) + 1;
+        StateEvent jump = replaced == null ? null : replaced.lineageJump;
+        lineageJump = jump != null
+                        && getLineageLength(replaced) + getLineageLength(jump.lineageJump) == 2 * jump.lineageLength
+                ? jump.lineageJump
+                : replaced;
     }
 
     public EventId getId() {
@@ -81,6 +99,24 @@ public final class StateEvent {
     /** Returns the event with the same type and state key in the state before this event. */
     public @Nullable StateEvent getReplacedEvent() {
         return replaced;
+    }
+
+    /** Returns the last event of the lineage's prefix for which {@code condition} holds. It must hold for this event. */
+    StateEvent findOldestInLineage(Predicate<StateEvent> condition) {
+        StateEvent event = this;
+        while (true) {
+            if (event.lineageJump != null && condition.test(event.lineageJump)) {
+                event = event.lineageJump;
+            } else if (event.replaced != null && condition.test(event.replaced)) {
+                event = event.replaced;
+            } else {
+                return event;
+            }
+        }
+    }
+
+    static int getLineageLength(@Nullable StateEvent event) {
+        return event == null ? 0 : event.lineageLength;
     }
 
     static Membership getMembershipOrNone(@Nullable StateEvent memberEvent) {

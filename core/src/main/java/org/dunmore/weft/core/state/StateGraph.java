@@ -34,12 +34,13 @@ public final class StateGraph {
     private final KeyValueStore store;
     private final int roomNumber;
     private final WorkCounter work = new WorkCounter();
-    private final AuthGraph graph = new AuthGraph(work);
+    final AuthGraph graph = new AuthGraph(work);
     private final StateKeyTable keys = graph.keys;
     private final StateChangeParser parser = new StateChangeParser(keys);
     private final FrontierTable frontierTable = new FrontierTable();
     private final FrontierMerger merger = new FrontierMerger(graph, frontierTable, work);
-    private final Mainlines mainlines = new Mainlines(graph);
+    private final CausalOrder causalOrder = new CausalOrder(graph, frontierTable, merger, work);
+    final StateResolver resolver = new StateResolver(graph, frontierTable, merger, causalOrder, work);
     private final StateStore states;
 
     /** Covers the committed events only, so that a rollback leaves nothing in it. */
@@ -60,8 +61,7 @@ public final class StateGraph {
     public StateGraph(KeyValueStore store, int roomNumber) {
         this.store = store;
         this.roomNumber = roomNumber;
-        StateResolver resolver = new StateResolver(graph, mainlines, work);
-        states = new StateStore(store, roomNumber, graph, frontierTable, merger, resolver, work);
+        states = new StateStore(store, roomNumber, graph, frontierTable, resolver, work);
         store.scanPrefix(Table.STATE_EVENTS.createKey(roomNumber), (_, block) -> {
             ByteReader reader = new ByteReader(block);
             keys.readKeys(reader);
@@ -72,9 +72,7 @@ public final class StateGraph {
         });
         for (int index = 0; index < graph.size(); index++) {
             states.addLoadedEvent(graph.getEvent(index));
-            if (isPowerLevelsEvent(index)) {
-                mainlines.addEvent(index);
-            }
+            frontierTable.addSingleton(graph.getEvent(index));
         }
         markCommitted();
     }
@@ -82,6 +80,11 @@ public final class StateGraph {
     /** Returns the frontier of the union of the first {@code count} frontiers, which it may reorder. */
     public int mergeFrontiers(int[] frontiers, int count) {
         return merger.mergeFrontiers(frontiers, count);
+    }
+
+    /** Returns the frontier before an event of {@code format} whose cited events' frontiers merge to {@code merged}. */
+    public int getFrontierBefore(int merged, int format) {
+        return format == Event.LEGACY_FORMAT ? merged : merger.upgradeFrontier(merged);
     }
 
     /** Returns null if {@code event}, which is not a merge event, is authorized, and otherwise the broken rule. */
@@ -115,10 +118,11 @@ public final class StateGraph {
                         && lastAuthorized.frontierBefore == frontierBefore
                 ? lastAuthorized.change
                 : parseEvent(event, stateBefore);
-        StateEvent added = graph.addEvent(event, position, change, frontierBefore, stateBefore);
+        boolean isLegacy = event.format() == Event.LEGACY_FORMAT && frontierTable.isLegacy(frontierBefore);
+        StateEvent added = graph.addEvent(event, position, change, frontierBefore, stateBefore, isLegacy);
+        frontierTable.addSingleton(added);
         states.addEvent(added, stateBefore);
         if (isPowerLevelsEvent(added.index)) {
-            mainlines.addEvent(added.index);
             addRestrictions(added.index, uncommittedRestrictions);
         }
         return FrontierTable.getSingleton(added.index);
@@ -161,6 +165,18 @@ public final class StateGraph {
         return merger.includesEvent(frontier, event.index);
     }
 
+    /**
+     * Returns whether an event that follows {@code frontier} ignores {@code event}: it is no ancestor, or legacy resolution
+     * has dropped it from the state.
+     */
+    public boolean ignoresEvent(int frontier, StateEvent event) {
+        return !includesEvent(frontier, event)
+                || (frontierTable.isLegacy(frontier)
+                        && EventOrder.countSharedLineage(
+                                        states.getEvent(frontier, graph.getKeyIndex(event.index)), event)
+                                < event.lineageLength);
+    }
+
     /** Writes everything that was added since the last commit or rollback to the store. */
     public void commit() {
         if (!hasUncommittedData()) {
@@ -187,6 +203,7 @@ public final class StateGraph {
         merger.evictFrontiers(isRemoved);
         frontierTable.truncate(committedFrontierCount);
         graph.truncate(committedEventCount);
+        causalOrder.truncateTimes();
         keys.truncate(committedKeyCount);
         uncommittedRestrictions = new MessageRestrictions();
     }

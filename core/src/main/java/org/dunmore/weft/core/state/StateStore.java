@@ -29,7 +29,6 @@ final class StateStore {
     private final int roomNumber;
     private final AuthGraph graph;
     private final FrontierTable table;
-    private final FrontierMerger merger;
     private final StateResolver resolver;
     private final WorkCounter work;
     private final FrontierCache<RoomState> states;
@@ -43,14 +42,12 @@ final class StateStore {
             int roomNumber,
             AuthGraph graph,
             FrontierTable table,
-            FrontierMerger merger,
             StateResolver resolver,
             WorkCounter work) {
         this.store = store;
         this.roomNumber = roomNumber;
         this.graph = graph;
         this.table = table;
-        this.merger = merger;
         this.resolver = resolver;
         this.work = work;
         // A state that shares nothing takes under 6 bytes a key and 3 bits an event.
@@ -63,7 +60,7 @@ final class StateStore {
         if (state == null && isRebuildable(frontier)) {
             state = states.getOrRebuild(frontier, this::applyDeltas);
         } else if (state == null) {
-            state = resolveFrontier(frontier);
+            state = resolver.resolveFrontier(frontier, this::getStateAfter);
             states.put(frontier, state);
         }
         return state;
@@ -73,8 +70,8 @@ final class StateStore {
     @Nullable
     StateEvent getEvent(int frontier, int keyIndex) {
         RoomState state = states.get(frontier);
-        if (state == null && !FrontierTable.isSingleton(frontier) && !table.isWide(frontier)) {
-            StateEvent event = findUnconflictedEvent(table.getListedElements(frontier), keyIndex);
+        if (state == null && !FrontierTable.isSingleton(frontier)) {
+            StateEvent event = findUnconflictedEvent(frontier, keyIndex);
             if (event != null) {
                 return event;
             }
@@ -83,12 +80,17 @@ final class StateStore {
     }
 
     boolean isUnconflicted(int frontier, StateEvent event) {
-        return !table.isWide(frontier)
-                && event.equals(
-                        findUnconflictedEvent(table.getListedElements(frontier), graph.getKeyIndex(event.index)));
+        return event.equals(findUnconflictedEvent(frontier, graph.getKeyIndex(event.index)));
     }
 
-    private @Nullable StateEvent findUnconflictedEvent(int[] elements, int keyIndex) {
+    private @Nullable StateEvent findUnconflictedEvent(int frontier, int keyIndex) {
+        if (table.isWide(frontier)) {
+            return null;
+        }
+        int[] elements = table.getListedElements(frontier);
+        if (resolver.requiresFullReplay(frontier, elements)) {
+            return null;
+        }
         work.addOperations(elements.length, 20);
         StateEvent event = getStateAfter(elements[0]).getByKeyIndex(keyIndex);
         for (int i = 1; i < elements.length; i++) {
@@ -145,13 +147,6 @@ final class StateStore {
         return frontier == StateGraph.EMPTY_FRONTIER
                 || FrontierTable.isSingleton(frontier)
                 || followedFrontiers.get(frontier);
-    }
-
-    private RoomState resolveFrontier(int frontier) {
-        int[] elements = merger.getElements(frontier);
-        int oldest = elements.length - 1;
-        // Oldest first, so that each rebuild can start from the states that the one before cached.
-        return resolver.resolveStates(getStateAfter(elements[0]), oldest, i -> getStateAfter(elements[oldest - i]));
     }
 
     private RoomState applyDeltas(RoomState base, IntList frontiers) {

@@ -21,7 +21,7 @@ final class Evasions {
 
     /**
      * Returns the state event that took away the sender's right to send {@code event}, if the current state still denies
-     * that right and the accepted {@code event} does not have it in its past. Otherwise returns null.
+     * that right and the accepted {@code event} ignores it. Otherwise returns null.
      */
     @Nullable
     StateEvent findIgnoredEvent(StoredEvent event) {
@@ -31,7 +31,7 @@ final class Evasions {
         StateEvent cause = findCauseOfDenial(event.getBody());
         return cause == null
                         || cause.getPosition() == event.getPosition()
-                        || room.getStateGraph().includesEvent(event.getFrontierBefore(), cause)
+                        || !room.getStateGraph().ignoresEvent(event.getFrontierBefore(), cause)
                 ? null
                 : cause;
     }

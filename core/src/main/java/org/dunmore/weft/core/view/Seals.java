@@ -84,7 +84,7 @@ public final class Seals {
             if (seal != null
                     && sealFilter.test(seal.event)
                     && (seal.ignoredEvent == null
-                            || !room.getStateGraph().includesEvent(event.getFrontierBefore(), seal.ignoredEvent))
+                            || room.getStateGraph().ignoresEvent(event.getFrontierBefore(), seal.ignoredEvent))
                     && !ancestry.isInPast(room, event, seal.event.getPosition())) {
                 return true;
             }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.state;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,9 @@ final class ReferenceEvent {
     final List<ReferenceEvent> frontier;
     final Map<String, ReferenceEvent> stateBefore;
     final Map<String, ReferenceEvent> stateAfter;
-    final Map<String, ReferenceEvent> authEvents = new TreeMap<>();
+    final Map<String, ReferenceEvent> authEvents = new LinkedHashMap<>();
     final ReferenceEvent create;
+    final boolean isLegacy;
     final boolean followsCreate;
     final boolean isAuthorized;
 
@@ -47,8 +49,11 @@ final class ReferenceEvent {
         frontier = accepted.stream()
                 .filter(candidate -> accepted.stream().noneMatch(other -> other.ancestors.contains(candidate)))
                 .toList();
-        stateBefore = ReferenceResolver.resolveStates(
-                frontier.stream().map(element -> element.stateAfter).toList());
+        isLegacy = event.format() == Event.LEGACY_FORMAT && parents.stream().allMatch(parent -> parent.isLegacy);
+        stateBefore = !isLegacy && frontier.stream().anyMatch(element -> element.isLegacy)
+                ? new ReferenceCausalReplay(accepted, Map.of()).replayEvents()
+                : ReferenceResolver.resolveStates(
+                        frontier.stream().map(element -> element.stateAfter).toList(), isLegacy);
         followsCreate = stateBefore.keySet().equals(Set.of(ReferenceRules.CREATE));
         for (String authKey : selectAuthKeys()) {
             if (stateBefore.containsKey(authKey)) {
@@ -66,6 +71,10 @@ final class ReferenceEvent {
         return isAuthorized && stateKey != null;
     }
 
+    ReferenceEvent getReplacedEvent() {
+        return stateBefore.get(key);
+    }
+
     String getMembership() {
         return content.path("membership").asString("");
     }
@@ -76,7 +85,7 @@ final class ReferenceEvent {
                 || (getMembership().matches("leave|ban") && !sender.equals(stateKey));
     }
 
-    private List<String> selectAuthKeys() {
+    List<String> selectAuthKeys() {
         List<String> keys = new ArrayList<>(List.of(ReferenceRules.POWER_LEVELS, ReferenceRules.getMemberKey(sender)));
         if (type.equals(EventTypes.MEMBER) || type.equals(EventTypes.SEAL)) {
             keys.add(key);

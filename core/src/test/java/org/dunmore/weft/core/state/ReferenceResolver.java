@@ -14,11 +14,11 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** A direct transcription of state resolution v2.1. */
+/** A direct transcription of the full conflicted set and the legacy replay in docs/resolution.md. */
 final class ReferenceResolver {
     private ReferenceResolver() {}
 
-    static Map<String, ReferenceEvent> resolveStates(List<Map<String, ReferenceEvent>> states) {
+    static Map<String, ReferenceEvent> resolveStates(List<Map<String, ReferenceEvent>> states, boolean isLegacy) {
         Map<String, ReferenceEvent> unconflicted = new TreeMap<>();
         Set<ReferenceEvent> conflicted = new LinkedHashSet<>();
         for (Map<String, ReferenceEvent> state : states) {
@@ -31,6 +31,9 @@ final class ReferenceResolver {
             });
         }
         Set<ReferenceEvent> fullSet = findFullConflictedSet(states, conflicted);
+        if (!isLegacy) {
+            return new ReferenceCausalReplay(fullSet, unconflicted).replayEvents();
+        }
         Set<ReferenceEvent> powerPhase = findAuthChain(
                 fullSet.stream().filter(ReferenceEvent::isPowerEvent).toList());
         powerPhase.retainAll(fullSet);
@@ -46,17 +49,22 @@ final class ReferenceResolver {
             powerPhase.remove(next);
             applyEvent(next, resolved);
         }
-        List<ReferenceEvent> mainline = listMainline(resolved.get(ReferenceRules.POWER_LEVELS));
-        fullSet.stream()
+        sortByMainline(fullSet, resolved.get(ReferenceRules.POWER_LEVELS))
+                .forEach(event -> applyEvent(event, resolved));
+        resolved.putAll(unconflicted);
+        return resolved;
+    }
+
+    static List<ReferenceEvent> sortByMainline(Collection<ReferenceEvent> events, ReferenceEvent powerLevels) {
+        List<ReferenceEvent> mainline = listMainline(powerLevels);
+        return events.stream()
                 .sorted(orderDescending(
                         event -> listMainline(event.authEvents.get(ReferenceRules.POWER_LEVELS)).stream()
                                 .filter(mainline::contains)
                                 .mapToLong(mainline::indexOf)
                                 .findFirst()
                                 .orElse(Long.MAX_VALUE)))
-                .forEachOrdered(event -> applyEvent(event, resolved));
-        resolved.putAll(unconflicted);
-        return resolved;
+                .toList();
     }
 
     private static Set<ReferenceEvent> findFullConflictedSet(
@@ -91,7 +99,7 @@ final class ReferenceResolver {
                 .toList();
     }
 
-    private static Comparator<ReferenceEvent> orderDescending(Function<ReferenceEvent, Long> primaryKey) {
+    static Comparator<ReferenceEvent> orderDescending(Function<ReferenceEvent, Long> primaryKey) {
         return Comparator.comparing(primaryKey, Comparator.<Long>reverseOrder())
                 .thenComparingLong(event -> event.event.timestamp())
                 .thenComparing(event -> event.event.id());

@@ -7,6 +7,7 @@ import static org.dunmore.weft.core.state.TestRoom.CREATOR;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
@@ -27,13 +30,17 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Compares {@link StateGraph} with the reference on random histories, arrival orders, rollbacks and reloads. */
 class StateGraphPropertyTest {
+    private static final long DECADE_MILLIS = 3652L * 24 * 3_600_000;
     private static final List<String> USERS = List.of(CREATOR, "@a:home", "@b:east", "@c:east", "@d:west", "@e:south");
 
     private final List<ReferenceEvent> history = new ArrayList<>();
     private final Map<ReferenceEvent, Integer> frontiersAfter = new HashMap<>();
-    private final Map<Set<ReferenceEvent>, Integer> frontierIds = new HashMap<>();
+    private final Map<Frontier, Integer> frontierIds = new HashMap<>();
     private Random random;
+    private int legacyEventCount;
     private StateGraph graph;
+
+    private record Frontier(Set<ReferenceEvent> elements, boolean isLegacy) {}
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("weft.state.seeds", 150));
@@ -43,9 +50,46 @@ class StateGraphPropertyTest {
     @MethodSource("listSeeds")
     void matchesReference(int seed) {
         random = new Random(seed);
+        legacyEventCount = seed % 3 == 0 ? 0 : random.nextInt(250);
         generateHistory(seed % 50 == 0);
         replayHistory();
         replayHistory();
+        history.stream()
+                .filter(event -> !event.isLegacy && event.frontier.size() > 1)
+                .forEach(StateGraphPropertyTest::assertUncontestedChangesSurvive);
+    }
+
+    /**
+     * P6. An event is contested if a concurrent event has its key or a key that it reads, or if the latest ancestor with a
+     * key that it reads is contested. Otherwise its key maps to it or to a descendant.
+     */
+    private static void assertUncontestedChangesSurvive(ReferenceEvent merge) {
+        List<ReferenceEvent> changes = merge.ancestors.stream()
+                .filter(ReferenceEvent::isAcceptedState)
+                .sorted(Comparator.comparingInt(event -> event.ancestors.size()))
+                .toList();
+        Map<String, List<ReferenceEvent>> changesByKey =
+                changes.stream().collect(Collectors.groupingBy(event -> event.key));
+        Set<ReferenceEvent> contested = new HashSet<>();
+        for (ReferenceEvent event : changes) {
+            Predicate<ReferenceEvent> isConcurrent = other ->
+                    !other.equals(event) && !other.ancestors.contains(event) && !event.ancestors.contains(other);
+            if (changesByKey.get(event.key).stream().anyMatch(isConcurrent)
+                    || event.selectAuthKeys().stream()
+                            .map(key -> changesByKey.getOrDefault(key, List.of()))
+                            .anyMatch(writers -> writers.stream().anyMatch(isConcurrent)
+                                    || writers.reversed().stream()
+                                            .filter(event.ancestors::contains)
+                                            .limit(1)
+                                            .anyMatch(contested::contains))) {
+                contested.add(event);
+            } else {
+                ReferenceEvent resolved = merge.stateBefore.get(event.key);
+                assertThat(resolved != null && (resolved.equals(event) || resolved.ancestors.contains(event)))
+                        .as("the uncontested change of %s survives", event.key)
+                        .isTrue();
+            }
+        }
     }
 
     /** If {@code isWide}, the history has more concurrent state events than a frontier record lists. */
@@ -85,9 +129,14 @@ class StateGraphPropertyTest {
     }
 
     private void appendEvent(EventBody body, List<ReferenceEvent> parents) {
-        long timestamp = random.nextInt(20) == 0 ? Event.MAX_TIMESTAMP : (history.size() + random.nextLong(30)) / 4;
+        long clockOffset = random.nextInt(4) == 0 ? random.nextInt(10) * DECADE_MILLIS : 5 * DECADE_MILLIS;
+        long timestamp = random.nextInt(50) == 0
+                ? Event.MAX_TIMESTAMP
+                : clockOffset + (history.size() + random.nextLong(30)) / 4;
+        boolean isLegacy = history.size() < legacyEventCount || random.nextInt(8) == 0;
+        int format = isLegacy ? Event.LEGACY_FORMAT : Event.CURRENT_FORMAT;
         history.add(new ReferenceEvent(
-                TestEvents.createEvent(random.nextLong(), parents.isEmpty(), timestamp, body), parents));
+                TestEvents.createEvent(format, random.nextLong(), parents.isEmpty(), timestamp, body), parents));
     }
 
     private EventBody generateBody(ReferenceEvent parent) {
@@ -143,7 +192,7 @@ class StateGraphPropertyTest {
         frontiersAfter.clear();
         frontierIds.clear();
         while (frontiersAfter.size() < history.size()) {
-            Set<Set<ReferenceEvent>> committedFrontiers = new HashSet<>(frontierIds.keySet());
+            Set<Frontier> committedFrontiers = new HashSet<>(frontierIds.keySet());
             List<ReferenceEvent> pack = new ArrayList<>();
             for (int size = 1 + random.nextInt(20); size > 0 && frontiersAfter.size() < history.size(); size--) {
                 pack.add(chooseElement(history.stream()
@@ -171,8 +220,10 @@ class StateGraphPropertyTest {
     private void ingestEvent(ReferenceEvent expected) {
         int[] frontiers =
                 expected.parents.stream().mapToInt(frontiersAfter::get).toArray();
-        int frontier = graph.mergeFrontiers(frontiers, frontiers.length);
-        assertThat(frontierIds.computeIfAbsent(Set.copyOf(expected.frontier), _ -> frontier))
+        int frontier =
+                graph.getFrontierBefore(graph.mergeFrontiers(frontiers, frontiers.length), expected.event.format());
+        assertThat(frontierIds.computeIfAbsent(
+                        new Frontier(Set.copyOf(expected.frontier), expected.isLegacy), _ -> frontier))
                 .isEqualTo(frontier);
         assertThat(graph.findViolation(frontier, expected.event) == null).isEqualTo(expected.isAuthorized);
         if (random.nextBoolean()) {

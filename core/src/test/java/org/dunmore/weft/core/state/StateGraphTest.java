@@ -99,7 +99,7 @@ class StateGraphTest {
         }
         int wide = room.frontier;
         assertThat(room.getState().get(EventTypes.MEMBER, ATTACKER).getTimestamp())
-                .isGreaterThan(FORK_COUNT);
+                .isGreaterThan(TestRoom.NOW_MILLIS + FORK_COUNT);
         assertWorkAndSpacePerEvent(FORK_COUNT);
 
         room.commitAndReload();

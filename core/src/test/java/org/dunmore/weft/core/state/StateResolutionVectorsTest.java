@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import org.dunmore.weft.core.auth.StateChange;
-import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -54,19 +52,18 @@ class StateResolutionVectorsTest {
                 fixtures.put(labels.getLast(), fixture);
             }
         }
-        RoomState resolved = testCase.has("state_sets") ? resolveStateSets(testCase.get("state_sets")) : resolveGraph();
-
-        List<String> actual = new ArrayList<>();
-        resolved.forEach(event -> actual.add(labels.get(event.getPosition())));
-        assertThat(actual)
-                .containsExactlyInAnyOrderElementsOf(
-                        readFile(testCase.get("expected").asString())
-                                .valueStream()
-                                .map(entry -> entry.get("event_id").asString())
-                                .toList());
+        List<String> expected = readFile(testCase.get("expected").asString())
+                .valueStream()
+                .map(entry -> entry.get("event_id").asString())
+                .toList();
+        for (int format : new int[] {Event.LEGACY_FORMAT, Event.CURRENT_FORMAT}) {
+            List<String> actual = new ArrayList<>();
+            resolveCase(testCase, format).forEach(event -> actual.add(labels.get(event.getPosition())));
+            assertThat(actual).as("format %d", format).containsExactlyInAnyOrderElementsOf(expected);
+        }
     }
 
-    private RoomState resolveGraph() {
+    private RoomState resolveCase(JsonNode testCase, int format) {
         StateGraph graph = new StateGraph(new MemoryStore(), 1);
         int[] frontiersAfter = new int[labels.size()];
         for (int index = 0; index < labels.size(); index++) {
@@ -75,41 +72,28 @@ class StateResolutionVectorsTest {
                     .map(parent -> frontiersAfter[parent])
                     .toArray();
             int frontier = graph.mergeFrontiers(frontiers, frontiers.length);
-            assertThat(graph.findViolation(frontier, convertEvent(index))).isNull();
-            frontiersAfter[index] = graph.addStateEvent(frontier, convertEvent(index), index);
+            Event event = convertEvent(index, format);
+            assertThat(graph.findViolation(frontier, event)).isNull();
+            frontiersAfter[index] = graph.addStateEvent(frontier, event, index);
         }
-        return graph.getState(graph.mergeFrontiers(frontiersAfter, frontiersAfter.length));
-    }
-
-    private RoomState resolveStateSets(JsonNode stateFiles) {
-        WorkCounter work = new WorkCounter();
-        AuthGraph graph = new AuthGraph(work);
-        Mainlines mainlines = new Mainlines(graph);
-        StateChangeParser parser = new StateChangeParser(graph.keys);
-        StateChange create = parser.parseCreate(convertEvent(0).body());
-        graph.addEvent(convertEvent(0), 0, create, 0, RoomState.EMPTY);
-        for (int index = 1; index < labels.size(); index++) {
-            IntArrayList authIndexes =
-                    findIndexes(fixtures.get(labels.get(index)).get("auth_events"));
-            authIndexes.add(0);
-            RoomState authState = RoomState.EMPTY.toggleEvents(authIndexes, graph);
-            Event event = convertEvent(index);
-            StateChange change = parser.parseChange(event.body(), create, authState.getPowerLevels(), index == 1);
-            graph.addEvent(event, index, change, 0, authState);
-            if (change.kind() == StateChange.Kind.POWER_LEVELS) {
-                mainlines.addEvent(index);
-            }
+        int tips = graph.mergeFrontiers(frontiersAfter, frontiersAfter.length);
+        if (!testCase.has("state_sets")) {
+            return graph.getState(tips);
         }
-        List<RoomState> states = stateFiles
-                .valueStream()
-                .map(file -> RoomState.EMPTY.toggleEvents(findIndexes(readFile(file.asString())), graph))
-                .toList();
-        return new StateResolver(graph, mainlines, work)
-                .resolveStates(states.getLast(), states.size() - 1, states::get);
+        // Each given state holds one tip, and replaces the computed state after that tip.
+        return graph.resolver.resolveFrontier(
+                tips,
+                tip -> testCase.get("state_sets")
+                        .valueStream()
+                        .map(file -> findIndexes(readFile(file.asString())))
+                        .filter(indexes -> indexes.contains(tip))
+                        .map(indexes -> RoomState.EMPTY.toggleEvents(indexes, graph.graph))
+                        .findFirst()
+                        .orElseThrow());
     }
 
     /** Returns the event {@code index}, converted to room version 12. */
-    private Event convertEvent(int index) {
+    private Event convertEvent(int index, int format) {
         JsonNode fixture = fixtures.get(labels.get(index));
         ObjectNode content = (ObjectNode) fixture.get("content");
         if (index == 0) {
@@ -119,6 +103,7 @@ class StateResolutionVectorsTest {
             users.remove(fixtures.get(labels.getFirst()).get("sender").asString());
         }
         return TestEvents.createEvent(
+                format,
                 fixtures.headMap(labels.get(index)).size(),
                 index == 0,
                 fixture.get("origin_server_ts").asLong(),

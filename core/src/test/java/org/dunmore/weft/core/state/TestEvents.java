@@ -25,16 +25,12 @@ final class TestEvents {
     }
 
     static Event createEvent(long idWord, boolean isRoot, long timestamp, EventBody body) {
+        return createEvent(Event.CURRENT_FORMAT, idWord, isRoot, timestamp, body);
+    }
+
+    static Event createEvent(int format, long idWord, boolean isRoot, long timestamp, EventBody body) {
         EventId room = isRoot ? EventId.ZERO : ROOM_REFERENCE;
         return new Event(
-                new EventId(idWord, 0, 0, 1),
-                Event.CURRENT_FORMAT,
-                room,
-                ORIGIN,
-                1,
-                EventId.ZERO,
-                new EventId[0],
-                timestamp,
-                body);
+                new EventId(idWord, 0, 0, 1), format, room, ORIGIN, 1, EventId.ZERO, new EventId[0], timestamp, body);
     }
 }

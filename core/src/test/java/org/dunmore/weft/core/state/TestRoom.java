@@ -10,15 +10,23 @@ import org.dunmore.weft.core.store.MemoryStore;
 /** A {@link StateGraph} with a current frontier, and timestamps that ascend. */
 final class TestRoom {
     static final String CREATOR = "@creator:home";
+    static final long NOW_MILLIS = 1_800_000_000_000L;
 
     final MemoryStore store = new MemoryStore();
     StateGraph graph = new StateGraph(store, 1);
     int frontier = StateGraph.EMPTY_FRONTIER;
+    int format = Event.CURRENT_FORMAT;
+    long clockMillis = NOW_MILLIS;
     private int eventCount;
 
     /** Returns a public room that {@link #CREATOR} and {@code members} have joined, without power levels. */
     static TestRoom createPublicRoom(String... members) {
+        return createPublicRoom(Event.CURRENT_FORMAT, members);
+    }
+
+    static TestRoom createPublicRoom(int format, String... members) {
         TestRoom room = new TestRoom();
+        room.format = format;
         room.acceptEvent(TestEvents.createBody(CREATOR, EventTypes.CREATE, "", "{}"));
         room.setMembership(CREATOR, CREATOR, "join");
         room.setJoinRule("public");
@@ -55,7 +63,7 @@ final class TestRoom {
     }
 
     int mergeBranches(int... frontiers) {
-        frontier = graph.mergeFrontiers(frontiers, frontiers.length);
+        frontier = graph.getFrontierBefore(graph.mergeFrontiers(frontiers, frontiers.length), format);
         return frontier;
     }
 
@@ -71,6 +79,6 @@ final class TestRoom {
     private Event createEvent(EventBody body) {
         eventCount++;
         boolean isRoot = frontier == StateGraph.EMPTY_FRONTIER && body.type().equals(EventTypes.CREATE);
-        return TestEvents.createEvent(eventCount, isRoot, eventCount, body);
+        return TestEvents.createEvent(format, eventCount, isRoot, clockMillis + eventCount, body);
     }
 }

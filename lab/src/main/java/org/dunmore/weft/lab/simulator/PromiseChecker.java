@@ -98,6 +98,9 @@ final class PromiseChecker {
         checkTips(server, room);
         ReplicaDigests digests =
                 new ReplicaDigests(server, room.getCurrentState().computeDigest(), computeHistoryDigest(process, room));
+        if (!digestsByTips.containsKey(room.getTipIds())) {
+            new CausalityChecker(room).checkUncontestedChanges();
+        }
         ReplicaDigests first = digestsByTips.computeIfAbsent(room.getTipIds(), _ -> digests);
         requirePromise(
                 Arrays.equals(digests.stateDigest, first.stateDigest),

@@ -30,7 +30,7 @@ final class RandomFaults {
     }
 
     private static final int MAX_DURATION_MILLIS = 30_000;
-    private static final long MAX_SKEW_MILLIS = 400L * 24 * 3_600_000;
+    private static final long MAX_SKEW_MILLIS = 50 * 365L * 24 * 3_600_000;
 
     private final Simulation simulation;
     private final SimulatedNetwork network;
@@ -99,7 +99,8 @@ final class RandomFaults {
                 scheduleRepair("free the disk of " + server, false, () -> process.setStorageAvailable(true));
             }
             case SKEW_CLOCK ->
-                server.setClockSkewMillis(random.nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS) >> random.nextInt(30));
+                server.setClockSkewMillis(
+                        random.nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS) >> Math.max(0, 2 * random.nextInt(30) - 22));
             case RESTORE_DISK -> {
                 SimulatedServer.Snapshot snapshot = requireNonNull(snapshots.get(server));
                 if (random.nextBoolean()) {

@@ -1,0 +1,122 @@
+package org.dunmore.weft.core.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+
+/**
+ * Answers whether one accepted state event is an ancestor of another.
+ *
+ * <p>An event's <em>logical time</em> is its timestamp, raised above the logical times of its ancestors. It decides most
+ * negative answers without the event's past, which may have left the cache. It never affects an answer.
+ */
+final class CausalOrder {
+    private final AuthGraph graph;
+    private final FrontierTable table;
+    private final FrontierMerger merger;
+    private final WorkCounter work;
+
+    /** By event index. Extended on demand. */
+    private final LongArrayList eventTimes = new LongArrayList();
+
+    /** By half of an even frontier ID: the greatest logical time of its elements. Extended on demand. */
+    private final LongArrayList frontierTimes = LongArrayList.of(0);
+
+    CausalOrder(AuthGraph graph, FrontierTable table, FrontierMerger merger, WorkCounter work) {
+        this.graph = graph;
+        this.table = table;
+        this.merger = merger;
+        this.work = work;
+    }
+
+    /** Returns whether the event {@code ancestor} is a proper ancestor of the event {@code descendant}. */
+    boolean isAncestor(int ancestor, int descendant) {
+        return mayBeAncestor(ancestor, descendant)
+                && (AuthGraph.getIndex(graph.getEvent(descendant).replaced) == ancestor
+                        || getPast(descendant).contains(ancestor));
+    }
+
+    /**
+     * Returns the first event of the lineage of {@code startIndex} that is neither {@code ancestor} nor a descendant of it,
+     * or NONE. Takes a logarithmic number of steps.
+     */
+    int skipDescendants(int startIndex, int ancestor) {
+        if (startIndex != ancestor && !isAncestor(ancestor, startIndex)) {
+            return startIndex;
+        }
+        StateEvent descendant = findEarlyDescendant(graph.getEvent(startIndex), ancestor);
+        StateEvent result =
+                descendant.findOldestInLineage(event -> event.index == ancestor || isAncestor(ancestor, event.index));
+        return AuthGraph.getIndex(result.replaced);
+    }
+
+    PersistentBitSet getPast(int index) {
+        work.addOperations(1, 20);
+        return merger.getPast(FrontierTable.getSingleton(index));
+    }
+
+    /** Adds the ancestors of the event {@code index} to {@code past}, which holds the ancestors of each of its events. */
+    void addPast(PersistentBitSet.Editor past, int index) {
+        merger.addPast(past, FrontierTable.getSingleton(index));
+    }
+
+    long getLogicalTime(int index) {
+        while (eventTimes.size() <= index) {
+            appendEventTime();
+        }
+        return eventTimes.getLong(index);
+    }
+
+    /** Discards the times of the events and frontiers that a rollback removed. */
+    void truncateTimes() {
+        eventTimes.size(Math.min(eventTimes.size(), graph.size()));
+        frontierTimes.size(Math.min(frontierTimes.size(), table.size() + 1));
+    }
+
+    private boolean mayBeAncestor(int ancestor, int descendant) {
+        return ancestor < descendant && getLogicalTime(ancestor) < getLogicalTime(descendant);
+    }
+
+    /**
+     * Returns {@code start} or an older descendant of {@code ancestor} in its lineage, by exponential search from the old
+     * end. A replay then needs the pasts in nearly causal order, in which they are cached or cheap to rebuild.
+     */
+    private StateEvent findEarlyDescendant(StateEvent start, int ancestor) {
+        int minLength = start.findOldestInLineage(event -> mayBeAncestor(ancestor, event.index)).lineageLength;
+        for (int distance = 0; minLength + distance < start.lineageLength; distance = 4 * distance + 3) {
+            int length = minLength + distance;
+            StateEvent candidate = start.findOldestInLineage(event -> event.lineageLength >= length);
+            if (isAncestor(ancestor, candidate.index)) {
+                return candidate;
+            }
+        }
+        return start;
+    }
+
+    private void appendEventTime() {
+        StateEvent event = graph.getEvent(eventTimes.size());
+        // A record refers only to events and records that existed before it.
+        while (!FrontierTable.isSingleton(event.frontierBefore) && 2 * frontierTimes.size() <= event.frontierBefore) {
+            frontierTimes.add(computeRecordTime(2 * frontierTimes.size()));
+        }
+        eventTimes.add(Math.max(event.getTimestamp(), getFrontierTime(event.frontierBefore) + 1));
+    }
+
+    private long computeRecordTime(int frontier) {
+        if (table.isWide(frontier)) {
+            return table.getInputs(frontier)
+                    .intStream()
+                    .mapToLong(this::getFrontierTime)
+                    .max()
+                    .orElseThrow();
+        }
+        long time = 0;
+        for (int element : table.getListedElements(frontier)) {
+            time = Math.max(time, eventTimes.getLong(element));
+        }
+        return time;
+    }
+
+    private long getFrontierTime(int frontier) {
+        return (FrontierTable.isSingleton(frontier) ? eventTimes : frontierTimes).getLong(frontier / 2);
+    }
+}

@@ -1,0 +1,191 @@
+package org.dunmore.weft.core.state;
+
+import static org.dunmore.weft.core.state.AuthGraph.NONE;
+import static org.dunmore.weft.core.state.AuthGraph.ROLE_COUNT;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.PriorityQueue;
+import org.dunmore.weft.core.auth.StateKeyTable;
+
+/**
+ * The replay of causal state resolution (docs/resolution.md). No event is rejected because of its descendants, or
+ * overwritten by its ancestors.
+ */
+final class CausalReplay {
+    private static final int VISITED = ConflictedSet.FIRST_REPLAY_FLAG;
+    private static final int REJECTED = VISITED << 1;
+
+    /** Marks an event whose verdict is final. That of a non-power event in the power phase is provisional. */
+    private static final int DECIDED = VISITED << 2;
+
+    /** Keeps the queue operations linear in the events, however often a sender is demoted. */
+    private static final int MAX_DEFERRALS = 4;
+
+    private final AuthGraph graph;
+    private final ConflictedSet conflicts;
+    private final CausalOrder causalOrder;
+    private final WrittenEvents writtenEvents;
+    private final AuthGraph.AuthSelector authSelector = this::selectAuthEvent;
+
+    /** Holds the index of an event to enter, or the complement of one whose auth events are done. */
+    private final IntArrayList stack = new IntArrayList();
+
+    /** By the index of a rejected event: an older event of its lineage, with only rejected events between them. */
+    private int[] fallbacks = new int[0];
+
+    /** @param affectsPower whether another power event may read the key of {@code event} */
+    private record QueueEntry(StateEvent event, boolean affectsPower, long rank, int deferralCount)
+            implements Comparable<QueueEntry> {
+        @Override
+        public int compareTo(QueueEntry other) {
+            if (affectsPower != other.affectsPower) {
+                return affectsPower ? -1 : 1;
+            }
+            return rank != other.rank
+                    ? Long.compare(other.rank, rank)
+                    : EventOrder.compareTimestampAndId(event, other.event);
+        }
+    }
+
+    CausalReplay(AuthGraph graph, ConflictedSet conflicts, CausalOrder causalOrder) {
+        this.graph = graph;
+        this.conflicts = conflicts;
+        this.causalOrder = causalOrder;
+        writtenEvents = new WrittenEvents(graph, causalOrder);
+    }
+
+    /** Builds the partial state of {@link #conflicts}. */
+    void replayEvents() {
+        replayPowerEvents();
+        for (int i = 0; i < conflicts.events.size(); i++) {
+            int index = conflicts.events.getInt(i);
+            conflicts.flags[index] &= (byte) ~(conflicts.hasFlag(index, DECIDED) ? VISITED : VISITED | REJECTED);
+        }
+        for (StateEvent event : EventOrder.sortByMainline(
+                graph,
+                conflicts.events,
+                index -> !conflicts.hasFlag(index, DECIDED),
+                getCurrentEvent(StateKeyTable.POWER_LEVELS_INDEX))) {
+            visitEvent(event.index, false);
+        }
+        writtenEvents.releasePasts();
+    }
+
+    private void replayPowerEvents() {
+        PriorityQueue<QueueEntry> queue = queuePowerEvents();
+        while (!queue.isEmpty()) {
+            QueueEntry entry = queue.remove();
+            StateEvent event = entry.event;
+            if (conflicts.hasFlag(event.index, VISITED)) {
+                continue;
+            }
+            int levels = selectAuthEvent(event.index, StateKeyTable.POWER_LEVELS_INDEX, AuthGraph.POWER_LEVELS_ROLE);
+            long level = graph.getPowerLevels(levels).getUserLevel(event.change.sender());
+            if (level < entry.rank && entry.deferralCount < MAX_DEFERRALS) {
+                queue.add(new QueueEntry(event, entry.affectsPower, level, entry.deferralCount + 1));
+            } else {
+                visitEvent(event.index, true);
+            }
+        }
+    }
+
+    private PriorityQueue<QueueEntry> queuePowerEvents() {
+        IntArrayList powerEvents = new IntArrayList();
+        IntSet readKeys = IntOpenHashSet.of(StateKeyTable.POWER_LEVELS_INDEX, StateKeyTable.JOIN_RULES_INDEX);
+        for (int i = 0; i < conflicts.events.size(); i++) {
+            StateEvent event = graph.getEvent(conflicts.events.getInt(i));
+            if (event.change.isPowerEvent()) {
+                powerEvents.add(event.index);
+                readKeys.add(event.change.sender().index());
+            }
+        }
+        PriorityQueue<QueueEntry> queue = new PriorityQueue<>();
+        for (int i = 0; i < powerEvents.size(); i++) {
+            StateEvent event = graph.getEvent(powerEvents.getInt(i));
+            queue.add(new QueueEntry(event, readKeys.contains(graph.getKeyIndex(event.index)), event.senderLevel, 0));
+        }
+        return queue;
+    }
+
+    /** Replays the event {@code startIndex} after its auth events, and after each rejected event the one it replaced. */
+    private void visitEvent(int startIndex, boolean isPowerPhase) {
+        pushIfPending(startIndex);
+        while (!stack.isEmpty()) {
+            int index = stack.popInt();
+            if (index < 0) {
+                replayEvent(graph.getEvent(~index), isPowerPhase);
+            } else if (!conflicts.hasFlag(index, VISITED)) {
+                conflicts.flags[index] |= VISITED;
+                stack.add(~index);
+                for (int role = ROLE_COUNT - 1; role >= 0; role--) {
+                    pushIfPending(graph.getAuthIndex(index, role));
+                }
+            }
+        }
+    }
+
+    private void pushIfPending(int index) {
+        if (conflicts.hasFlag(index, ConflictedSet.FULL_CONFLICTED) && !conflicts.hasFlag(index, VISITED)) {
+            stack.add(index);
+        }
+    }
+
+    private void replayEvent(StateEvent event, boolean isPowerPhase) {
+        int index = event.index;
+        int keyIndex = graph.getKeyIndex(index);
+        if (!conflicts.hasFlag(index, DECIDED)) {
+            boolean isFinal = !isPowerPhase || event.change.isPowerEvent();
+            boolean isAccepted =
+                    graph.isAuthorized(event, authSelector) || conflicts.getUnconflictedEvent(keyIndex) == index;
+            conflicts.flags[index] |= (byte) ((isFinal ? DECIDED : 0) | (isAccepted ? 0 : REJECTED));
+            if (isFinal
+                    && isAccepted
+                    && writtenEvents.addUnlessSuperseded(index, conflicts.getPartialEvent(keyIndex))) {
+                conflicts.setPartialEvent(index);
+            }
+        }
+        if (conflicts.hasFlag(index, REJECTED)) {
+            fallbacks = IntArrays.grow(fallbacks, graph.size());
+            fallbacks[index] = AuthGraph.getIndex(event.replaced);
+            if (event.replaced != null) {
+                conflicts.addEvent(event.replaced.index);
+                pushIfPending(event.replaced.index);
+            }
+        }
+    }
+
+    /** Returns the event that the event {@code index} reads for {@code keyIndex}, the key of its auth {@code role}. */
+    private int selectAuthEvent(int index, int keyIndex, int role) {
+        int ownEvent = skipRejectedEvents(graph.getAuthIndex(index, role));
+        int currentEvent = getCurrentEvent(keyIndex);
+        if (currentEvent == ownEvent || currentEvent == NONE) {
+            return ownEvent;
+        }
+        int candidate = skipRejectedEvents(causalOrder.skipDescendants(currentEvent, index));
+        return candidate == NONE || (ownEvent != NONE && causalOrder.isAncestor(candidate, ownEvent))
+                ? ownEvent
+                : candidate;
+    }
+
+    private int getCurrentEvent(int keyIndex) {
+        int unconflictedEvent = conflicts.getUnconflictedEvent(keyIndex);
+        return unconflictedEvent != NONE ? unconflictedEvent : conflicts.getPartialEvent(keyIndex);
+    }
+
+    /** Returns the first event of the lineage of {@code startIndex} that is not rejected, with path compression. */
+    private int skipRejectedEvents(int startIndex) {
+        int result = startIndex;
+        while (conflicts.hasFlag(result, REJECTED)) {
+            result = fallbacks[result];
+        }
+        for (int index = startIndex; index != result; ) {
+            int next = fallbacks[index];
+            fallbacks[index] = result;
+            index = next;
+        }
+        return result;
+    }
+}

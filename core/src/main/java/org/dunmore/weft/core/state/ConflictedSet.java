@@ -1,0 +1,184 @@
+package org.dunmore.weft.core.state;
+
+import static org.dunmore.weft.core.state.AuthGraph.NONE;
+import static org.dunmore.weft.core.state.AuthGraph.ROLE_COUNT;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.IntFunction;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+
+/** The events that one resolution replays, and its partial state. One instance serves all resolutions of a room. */
+final class ConflictedSet {
+    static final int FULL_CONFLICTED = 1;
+
+    /** The lowest bit of {@link #flags} that a replay may use. */
+    static final int FIRST_REPLAY_FLAG = 8;
+
+    private static final int CONFLICTED = 2;
+    private static final int REACHES_CONFLICTED = 4;
+
+    /** The indexes of the events of the full conflicted set. */
+    IntArrayList events = new IntArrayList();
+
+    /** By event index. Zero outside {@link #events}. */
+    byte[] flags = new byte[0];
+
+    private final AuthGraph graph;
+    private final WorkCounter work;
+    private RoomState base = RoomState.EMPTY;
+
+    /** By key index: 1 plus the index of the event in the partial state. All zero between resolutions. */
+    private int[] partialState = new int[0];
+
+    ConflictedSet(AuthGraph graph, WorkCounter work) {
+        this.graph = graph;
+        this.work = work;
+    }
+
+    /**
+     * Starts the resolution of {@code base} and {@code otherCount} more states. Fetches the others one at a time, because
+     * thousands may not fit in memory together.
+     */
+    void collectConflicts(RoomState base, int otherCount, IntFunction<RoomState> otherStates) {
+        PersistentBitSet.DifferenceCollector authDifference = base.authChain.collectDifferences();
+        PersistentBitSet.DifferenceCollector conflicted = base.eventIndexes.collectDifferences();
+        for (int i = 0; i < otherCount; i++) {
+            RoomState other = otherStates.apply(i);
+            authDifference.addSet(other.authChain);
+            conflicted.addSet(other.eventIndexes);
+        }
+
+        startResolution(base, authDifference.toList());
+        addConflictedEvents(conflicted.toList());
+        work.addOperations(2L * otherCount, 150);
+    }
+
+    /** Starts a resolution in which all of {@code eventIndexes}, a superset of {@code base}, are conflicted. */
+    void collectAll(RoomState base, IntArrayList eventIndexes) {
+        startResolution(base, eventIndexes);
+        addConflictedEvents(eventIndexes);
+    }
+
+    boolean hasFlag(int index, int flag) {
+        return index != NONE && (flags[index] & flag) != 0;
+    }
+
+    void addEvent(int index) {
+        if (flags[index] == 0) {
+            flags[index] = FULL_CONFLICTED;
+            events.add(index);
+        }
+    }
+
+    /** Returns the index of the partial state's event for {@code keyIndex}, or NONE. */
+    int getPartialEvent(int keyIndex) {
+        return partialState[keyIndex] - 1;
+    }
+
+    void setPartialEvent(int index) {
+        partialState[graph.getKeyIndex(index)] = index + 1;
+    }
+
+    /** Returns the index of the event that every input state has for {@code keyIndex}, or NONE. */
+    int getUnconflictedEvent(int keyIndex) {
+        StateEvent event = base.getByKeyIndex(keyIndex);
+        return event != null && (flags[event.index] & CONFLICTED) == 0 ? event.index : NONE;
+    }
+
+    /** Returns the partial state overwritten with the unconflicted keys. It shares memory with {@code base}. */
+    RoomState finishResolution() {
+        IntArrayList toggledIndexes = findChanges();
+        for (int i = 0; i < events.size(); i++) {
+            flags[events.getInt(i)] = 0;
+            partialState[graph.getKeyIndex(events.getInt(i))] = 0;
+        }
+        work.addOperations(events.size() + 7L, 150);
+        events = new IntArrayList();
+        return base.toggleEvents(toggledIndexes, graph);
+    }
+
+    private void startResolution(RoomState base, IntArrayList initialEvents) {
+        this.base = base;
+        events = initialEvents;
+        flags = ByteArrays.grow(flags, graph.size());
+        partialState = IntArrays.grow(partialState, graph.keys.size());
+        for (int i = 0; i < events.size(); i++) {
+            flags[events.getInt(i)] = FULL_CONFLICTED;
+        }
+    }
+
+    /** Extends {@link #events}, which holds the auth difference, to the full conflicted set. */
+    private void addConflictedEvents(IntArrayList conflicted) {
+        IntArrayList commonEvents = new IntArrayList();
+        for (int i = 0; i < conflicted.size(); i++) {
+            int index = conflicted.getInt(i);
+            if (flags[index] == 0) {
+                commonEvents.add(index);
+            }
+            flags[index] = FULL_CONFLICTED | CONFLICTED;
+        }
+        events.addAll(commonEvents);
+        addConflictedSubgraph(commonEvents, base.authChain);
+    }
+
+    /**
+     * Adds the part of the conflicted subgraph that is in every auth chain; the auth difference holds the rest. Such an
+     * event reaches one of {@code commonEvents}, the conflicted events that are in every auth chain. Searching from
+     * those along inbound edges stays local, whereas a search along auth edges would pass every power levels event.
+     */
+    private void addConflictedSubgraph(IntArrayList commonEvents, PersistentBitSet authChain) {
+        int conflictedCount = commonEvents.size();
+        int edgeCount = 0;
+        for (int i = 0; i < commonEvents.size(); i++) {
+            int edge = graph.getFirstInboundEdge(commonEvents.getInt(i));
+            for (; edge != NONE; edge = graph.getNextInboundEdge(edge)) {
+                int citing = edge / ROLE_COUNT;
+                if (flags[citing] == 0 && authChain.contains(citing)) {
+                    flags[citing] = REACHES_CONFLICTED;
+                    commonEvents.add(citing);
+                }
+                edgeCount++;
+            }
+        }
+        work.addOperations(edgeCount, 10);
+        if (commonEvents.size() > conflictedCount) {
+            addAuthEvents(events, REACHES_CONFLICTED, FULL_CONFLICTED);
+        }
+        for (int i = conflictedCount; i < commonEvents.size(); i++) {
+            flags[commonEvents.getInt(i)] &= FULL_CONFLICTED;
+        }
+    }
+
+    /** Closes {@code members} under auth edges to events with {@code requiredFlag}. Members have {@code memberFlag}. */
+    void addAuthEvents(IntArrayList members, int requiredFlag, int memberFlag) {
+        for (int i = 0; i < members.size(); i++) {
+            for (int role = 0; role < ROLE_COUNT; role++) {
+                int authIndex = graph.getAuthIndex(members.getInt(i), role);
+                if (authIndex != NONE && (flags[authIndex] & (requiredFlag | memberFlag)) == requiredFlag) {
+                    flags[authIndex] |= (byte) memberFlag;
+                    members.add(authIndex);
+                }
+            }
+        }
+    }
+
+    /** Returns the events that are in exactly one of {@code base} and the resolved state. */
+    private IntArrayList findChanges() {
+        IntArrayList toggledIndexes = new IntArrayList();
+        for (int i = 0; i < events.size(); i++) {
+            int index = events.getInt(i);
+            int keyIndex = graph.getKeyIndex(index);
+            boolean isSelected = partialState[keyIndex] == index + 1;
+            if (base.eventIndexes.contains(index)) {
+                if (!isSelected && (flags[index] & CONFLICTED) != 0) {
+                    toggledIndexes.add(index);
+                }
+            } else if (isSelected && ((flags[index] & CONFLICTED) != 0 || getUnconflictedEvent(keyIndex) == NONE)) {
+                toggledIndexes.add(index);
+            }
+        }
+        return toggledIndexes;
+    }
+}

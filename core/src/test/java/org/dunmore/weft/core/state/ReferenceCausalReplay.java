@@ -1,0 +1,115 @@
+package org.dunmore.weft.core.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A direct transcription of the causal replay in docs/resolution.md. */
+final class ReferenceCausalReplay {
+    private final Set<ReferenceEvent> fullSet;
+    private final Map<String, ReferenceEvent> unconflicted;
+    private final Map<String, ReferenceEvent> state;
+    private final Set<ReferenceEvent> visited = new HashSet<>();
+    private final Set<ReferenceEvent> decided = new HashSet<>();
+    private final Set<ReferenceEvent> rejected = new HashSet<>();
+    private final List<ReferenceEvent> written = new ArrayList<>();
+
+    ReferenceCausalReplay(Collection<ReferenceEvent> fullSet, Map<String, ReferenceEvent> unconflicted) {
+        this.fullSet = new LinkedHashSet<>(fullSet);
+        this.unconflicted = unconflicted;
+        state = new TreeMap<>(unconflicted);
+    }
+
+    Map<String, ReferenceEvent> replayEvents() {
+        Map<ReferenceEvent, Long> ranks = new HashMap<>();
+        Map<ReferenceEvent, Integer> deferralCounts = new HashMap<>();
+        Set<String> readKeys = new HashSet<>(Set.of(ReferenceRules.POWER_LEVELS, ReferenceRules.JOIN_RULES));
+        fullSet.stream().filter(ReferenceEvent::isPowerEvent).forEach(event -> {
+            ranks.put(event, new ReferenceRules(event.create, event.authEvents).getLevel(event.sender));
+            readKeys.add(ReferenceRules.getMemberKey(event.sender));
+        });
+        Comparator<ReferenceEvent> order = Comparator.comparing((ReferenceEvent event) -> !readKeys.contains(event.key))
+                .thenComparing(ReferenceResolver.orderDescending(ranks::get));
+        while (!ranks.isEmpty()) {
+            ReferenceEvent next = Collections.min(ranks.keySet(), order);
+            long level = readRules(next).getLevel(next.sender);
+            if (level < ranks.get(next) && deferralCounts.merge(next, 1, Integer::sum) <= 4) {
+                ranks.put(next, level);
+            } else {
+                visitEvent(next, true);
+                ranks.keySet().removeAll(visited);
+            }
+        }
+        visited.clear();
+        rejected.retainAll(decided);
+        ReferenceResolver.sortByMainline(
+                        fullSet.stream().filter(event -> !event.isPowerEvent()).toList(),
+                        state.get(ReferenceRules.POWER_LEVELS))
+                .forEach(event -> visitEvent(event, false));
+        return state;
+    }
+
+    private void visitEvent(ReferenceEvent event, boolean isPowerPhase) {
+        if (!visited.add(event)) {
+            return;
+        }
+        event.authEvents.values().stream()
+                .filter(fullSet::contains)
+                .toList()
+                .forEach(authEvent -> visitEvent(authEvent, isPowerPhase));
+        if (!decided.contains(event)) {
+            if (!event.event.isRoot() && !readRules(event).isAuthorized(event) && !unconflicted.containsValue(event)) {
+                rejected.add(event);
+            }
+            if (!isPowerPhase || event.isPowerEvent()) {
+                decided.add(event);
+                writeEvent(event);
+            }
+        }
+        if (rejected.contains(event) && event.getReplacedEvent() != null) {
+            fullSet.add(event.getReplacedEvent());
+            visitEvent(event.getReplacedEvent(), isPowerPhase);
+        }
+    }
+
+    private void writeEvent(ReferenceEvent event) {
+        if (!rejected.contains(event)
+                && !unconflicted.containsKey(event.key)
+                && written.stream()
+                        .noneMatch(other -> other.key.equals(event.key) && other.ancestors.contains(event))) {
+            written.add(event);
+            state.put(event.key, event);
+        }
+    }
+
+    private ReferenceRules readRules(ReferenceEvent event) {
+        Map<String, ReferenceEvent> authState = new HashMap<>();
+        for (String key : event.selectAuthKeys()) {
+            ReferenceEvent own = findReadableEvent(event.authEvents.get(key), event);
+            ReferenceEvent candidate = findReadableEvent(state.get(key), event);
+            authState.compute(
+                    key,
+                    (_, _) ->
+                            candidate == null || (own != null && own.ancestors.contains(candidate)) ? own : candidate);
+        }
+        return new ReferenceRules(event.create, authState);
+    }
+
+    private ReferenceEvent findReadableEvent(ReferenceEvent start, ReferenceEvent reader) {
+        return Stream.iterate(start, Objects::nonNull, ReferenceEvent::getReplacedEvent)
+                .filter(event ->
+                        !rejected.contains(event) && !event.equals(reader) && !event.ancestors.contains(reader))
+                .findFirst()
+                .orElse(null);
+    }
+}
