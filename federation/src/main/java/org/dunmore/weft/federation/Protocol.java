@@ -9,7 +9,10 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
  */
 public interface Protocol {
     /** The TLS application protocol name, which carries the wire format version. */
-    String APPLICATION_PROTOCOL = "weft/2";
+    String APPLICATION_PROTOCOL = "weft/3";
+
+    /** The optional features that this version names to its peers. */
+    List<String> FEATURES = List.of();
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

@@ -32,6 +32,11 @@ public final class TokenBucket {
         return tokens >= 1 ? now : now + (long) Math.ceil((1 - tokens) / tokensPerMillisecond);
     }
 
+    public boolean isHalfEmpty(long now) {
+        refillTokens(now);
+        return tokens < capacity / 2;
+    }
+
     private void refillTokens(long now) {
         tokens = Math.min(capacity, tokens + (now - updatedMillis) * tokensPerMillisecond);
         updatedMillis = now;

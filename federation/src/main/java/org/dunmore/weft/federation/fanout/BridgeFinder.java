@@ -65,7 +65,7 @@ final class BridgeFinder {
                 || (now >= bridgeEndMillis
                         && !replica.getLink(bridge).getSubscription().isGrafted())) {
             bridge = reachable.isEmpty() ? null : reachable.get(scheduler.drawRandom(reachable.size()));
-            bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isFar() ? 4 : 1);
+            bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isShared() ? 4 : 1);
         }
         if (bridge != null && (bridge.isConnected() || !isGapArriving(now))) {
             dialer.renewDemand(bridge, Dialer.Demand.CONNECT);
@@ -98,7 +98,7 @@ final class BridgeFinder {
     }
 
     private long getHoldOffMillis(Peer member) {
-        return (member.isFar() ? FAR_HOLD_OFF_MILLIS + 8L * member.getRoundTripMillis() : NEAR_HOLD_OFF_MILLIS)
+        return (member.isShared() ? FAR_HOLD_OFF_MILLIS + 8L * member.getRoundTripMillis() : NEAR_HOLD_OFF_MILLIS)
                 + presence.getTurnMillis(member, jitter);
     }
 }

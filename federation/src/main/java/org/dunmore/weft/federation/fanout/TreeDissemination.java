@@ -157,7 +157,7 @@ public final class TreeDissemination implements Dissemination {
                 probeCount++;
             } else if (!replica.isSuspended(candidate) && (!candidate.isOverdue() || peers.isHealing())) {
                 usable.add(candidate);
-                nearCount += candidate.isFar() ? 0 : 1;
+                nearCount += candidate.isShared() ? 0 : 1;
             }
         }
         distancesPending = probeCount > 0;
@@ -209,8 +209,8 @@ public final class TreeDissemination implements Dissemination {
             Peer preferred = neighbors.getFirst();
             boolean idle = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                     && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
-            if ((parent.isFar() && !preferred.isFar())
-                    || (idle && !preferred.isFar())
+            if ((parent.isShared() && !preferred.isShared())
+                    || (idle && !preferred.isShared())
                     || (idle && preferred.getDistanceClass() < parent.getDistanceClass())) {
                 setParent(preferred, now);
             }
@@ -228,9 +228,9 @@ public final class TreeDissemination implements Dissemination {
                         > CANDIDATE_TIMEOUT_MILLIS + 4L * connecting.getLast().getRoundTripMillis();
         boolean farAllowed = overdue
                 || connecting.size() > 1
-                || (!distancesPending && neighbors.stream().allMatch(Peer::isFar));
+                || (!distancesPending && neighbors.stream().allMatch(Peer::isShared));
         for (Peer peer : Stream.concat(neighbors.stream(), connecting.stream()).toList()) {
-            if (peer.isConnected() && (!peer.isFar() || farAllowed || connecting.contains(peer))) {
+            if (peer.isConnected() && (!peer.isShared() || farAllowed || connecting.contains(peer))) {
                 setParent(peer, now);
                 return;
             }
@@ -238,7 +238,7 @@ public final class TreeDissemination implements Dissemination {
         for (Peer neighbor : neighbors) {
             // A handshake with a near peer costs little, and after a cut any of them may be gone.
             if (!connecting.contains(neighbor)
-                    && (!neighbor.isFar() || (farAllowed && (connecting.isEmpty() || overdue)))) {
+                    && (!neighbor.isShared() || (farAllowed && (connecting.isEmpty() || overdue)))) {
                 connecting.add(neighbor);
                 connectingSinceMillis = now;
                 overdue = false;
@@ -258,7 +258,7 @@ public final class TreeDissemination implements Dissemination {
         for (Peer neighbor : neighbors) {
             if (parent != null && mayConnectLazily(neighbor, now)) {
                 // The budget for far handshakes would leave most rooms without a check of their far parent for minutes.
-                boolean bypassesBudget = neighbor.isFar()
+                boolean bypassesBudget = neighbor.isShared()
                         && neighbor.hasShortRoundTrip()
                         && !neighbor.isMetered()
                         && !context.settings().metered();

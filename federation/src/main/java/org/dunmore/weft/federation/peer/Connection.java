@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.peer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
@@ -12,6 +13,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,11 @@ public final class Connection {
 
     /** Over a long round trip, that is 12.5 kB/s after a burst of 500 kB. */
     private static final int COST_PER_DISTANT_BYTE = 4;
+
+    /** The limit on the surcharge for one response, which takes 10 s to repay. */
+    private static final int MAX_SITE_SURCHARGE = 500_000;
+
+    private static final long MIN_PONG_INTERVAL_MILLIS = 200;
 
     private static final int ROOM_ALLOWANCE_COST = 2500;
     private static final int ROOM_ALLOWANCE_BYTES = 1000;
@@ -60,6 +67,10 @@ public final class Connection {
     long lastHeardMillis;
     long lastUsedMillis;
     long sentDirectoryDigest;
+    /** The bytes of all sent messages but subscriptions. */
+    long sentControlBytes;
+
+    Set<String> features = Set.of();
 
     private final Peer peer;
     private final PeerManager manager;
@@ -78,6 +89,7 @@ public final class Connection {
     private int unsentBytes;
     private long lastWrittenMillis;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
+    private long lastPongMillis = Scheduler.DISTANT_PAST;
     private long requestMillis;
     private long responseDeadline = Scheduler.NEVER;
     private long overdueDeadline = Scheduler.NEVER;
@@ -133,6 +145,11 @@ public final class Connection {
         return lastHeardMillis >= millis;
     }
 
+    /** Returns whether the peer has named the optional protocol feature {@code name}. */
+    public boolean hasFeature(String name) {
+        return features.contains(name);
+    }
+
     /** Returns when bytes last arrived that did not complete a frame. */
     public long getLastPartialFrameMillis() {
         return lastPartialFrameMillis;
@@ -158,6 +175,7 @@ public final class Connection {
             recordWritten(now, 0);
         }
         unsentBytes += frame.length;
+        sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
         acknowledgeDeadline = Scheduler.NEVER;
         if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
@@ -200,6 +218,10 @@ public final class Connection {
         manager.activateOutbound(this);
     }
 
+    public boolean isChunking() {
+        return chunkingStream != null;
+    }
+
     /** Claims the right to send a pack of several chunks, which bounds the receiver's reassembly to one pack. */
     public boolean tryStartChunking(StreamWorker stream) {
         if (chunkingStream == null) {
@@ -231,14 +253,27 @@ public final class Connection {
         }
     }
 
-    /** Returns the overhead of a response that the peer could request again and again, to fill a slow link. */
-    public long getResponseCost(long byteCount) {
+    /**
+     * Returns the overhead of a response. A peer can request it again and again from every server of this site, so one
+     * that has used half of its budget pays for all of them.
+     */
+    long getResponseCost(long byteCount) {
+        long cost = getBaseResponseCost(byteCount);
+        boolean suspect = cost > 0 && peer.isShared() && peer.overheadBudget.isHalfEmpty(scheduler.getNow());
+        return cost
+                + (suspect
+                        ? Math.min(
+                                MAX_SITE_SURCHARGE, cost * (manager.getSites().getOwnSiteSize() - 1))
+                        : 0);
+    }
+
+    private long getBaseResponseCost(long byteCount) {
         return peer.hasShortRoundTrip() ? byteCount / SENT_BYTES_PER_COST : byteCount * COST_PER_DISTANT_BYTE;
     }
 
     /** Exempts from the budget the overhead of comparing and linking {@code roomCount} rooms after either side's start. */
     public void grantRoomAllowance(int roomCount) {
-        overheadAllowance += roomCount * (ROOM_ALLOWANCE_COST + getResponseCost(ROOM_ALLOWANCE_BYTES));
+        overheadAllowance += roomCount * (ROOM_ALLOWANCE_COST + getBaseResponseCost(ROOM_ALLOWANCE_BYTES));
     }
 
     /** Charges work that brought no new events. A peer over its budget waits, in all rooms. */
@@ -266,7 +301,10 @@ public final class Connection {
     void recordReceived(Message message, int frameBytes) {
         responseTimeout.recordFrame(frameBytes, scheduler.getNow());
         recordHeard();
-        if (message instanceof Ping && unsentBytes < MAX_UNSENT_BYTES) {
+        if (message instanceof Ping
+                && unsentBytes < MAX_UNSENT_BYTES
+                && lastHeardMillis - lastPongMillis >= MIN_PONG_INTERVAL_MILLIS) {
+            lastPongMillis = lastHeardMillis;
             sendMessage(new Pong());
         } else if (!(message instanceof Pong)) {
             scheduleAcknowledgement();

@@ -80,7 +80,7 @@ final class DialBudgets {
 
     /** Records contact with {@code peer}, before its failures are reset. */
     void recordReached(Peer peer, long now) {
-        distantPeerKnown |= peer.minRoundTripMillis >= Peer.NEAR_ROUND_TRIP_MILLIS;
+        distantPeerKnown |= peer.path.getDelayClass() > 0;
         // Probes cost nothing while a link is down. Once it is up, those of a whole side could fill it.
         if (peer.failureCount > 0
                 && peer.hasLongRoundTrip()
@@ -95,7 +95,7 @@ final class DialBudgets {
     private TokenBucket selectBudget(DialTarget target, long now) {
         if (!isRetry(target)) {
             if (target.isLazyHandshake(now)) {
-                return target.peer.isFar() ? farHandshakes : nearHandshakes;
+                return target.peer.isShared() ? farHandshakes : nearHandshakes;
             }
             return firstDials;
         }
@@ -138,7 +138,7 @@ final class DialBudgets {
 
     /** Returns whether the peer may be behind a slow link. Without a measurement, that is so if any other peer is. */
     private boolean isDistant(Peer peer) {
-        return peer.roundTripMillis < 0 ? distantPeerKnown : !peer.hasShortRoundTrip();
+        return peer.path.getRoundTripMillis() < 0 ? distantPeerKnown : !peer.hasShortRoundTrip();
     }
 
     /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */

@@ -248,10 +248,10 @@ public final class Dialer {
     private long getDialTimeoutMillis(DialTarget target) {
         Peer peer = target.peer;
         boolean useLongTimeout = target.dialCount % LONG_DIAL_PERIOD == 0
-                || (peer.roundTripMillis < 0 && target.dialCount % (LONG_DIAL_PERIOD / 2) == 2);
+                || (peer.path.getRoundTripMillis() < 0 && target.dialCount % (LONG_DIAL_PERIOD / 2) == 2);
         long pathMillis = peer.failureCount > 0 && !useLongTimeout
                 ? peer.getUncongestedRoundTripMillis()
-                : 3L * peer.roundTripMillis;
+                : 3L * peer.path.getRoundTripMillis();
         return Math.max(useLongTimeout ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, pathMillis)
                 + (peer.hasShortRoundTrip() ? 0 : manager.getMaxCongestionMillis());
     }

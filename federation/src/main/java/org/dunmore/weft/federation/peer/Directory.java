@@ -164,7 +164,7 @@ public final class Directory {
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
                 .toList()));
-        return records.size() + connection.getResponseCost((long) Long.BYTES * records.size());
+        return records.size();
     }
 
     long handleSummary(Connection connection, DirectorySummary message) {
@@ -176,9 +176,7 @@ public final class Directory {
             }
         });
         sendRecords(connection, missing);
-        return message.hashes().size()
-                + connection.getResponseCost(
-                        missing.stream().mapToLong(record -> record.length).sum());
+        return message.hashes().size();
     }
 
     long handleRecords(DirectoryRecords message) {

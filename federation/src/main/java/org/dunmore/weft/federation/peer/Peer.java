@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What this server knows of another, across connections. */
 public final class Peer {
-    /** A peer with a shorter round trip shares this server's local network. */
-    static final int NEAR_ROUND_TRIP_MILLIS = 20;
 
     // The CPU time for work that brought no new events.
     private static final int OVERHEAD_MICROS_PER_SECOND = 50_000;
@@ -37,10 +35,8 @@ public final class Peer {
     @Nullable
     Connection connection;
 
-    /** The latest and the least measured round trip; -1 before the first measurement. */
-    int roundTripMillis = -1;
-
-    int minRoundTripMillis = -1;
+    final PathEstimator path = new PathEstimator();
+    String reportedSiteName = "";
     int failureCount;
 
     /** Whether TCP connected but TLS did not, as with a paused process. Then only TLS shows that it is back. */
@@ -114,7 +110,22 @@ public final class Peer {
 
     /** Returns the latest measured round trip, or 0. */
     public int getRoundTripMillis() {
-        return Math.max(0, roundTripMillis);
+        return Math.max(0, path.getRoundTripMillis());
+    }
+
+    /** Returns the least round trip of the present route, or -1. */
+    public int getMinRoundTripMillis() {
+        return path.getMinRoundTripMillis();
+    }
+
+    /** Returns the time within which a working path delivers what was sent. Repair timers are multiples of it. */
+    public long getPeriodMillis() {
+        return path.getPeriodMillis(isShared()) + (connection == null ? 0 : connection.getCongestionMillis());
+    }
+
+    /** Returns the peer's site label, else the name that it gives its site, else an empty string. Both are claims. */
+    public String getSite() {
+        return descriptor == null || descriptor.site().isEmpty() ? reportedSiteName : descriptor.site();
     }
 
     /** Returns 0 for a near peer, one more for each fourfold round trip, and -1 if the distance is unknown. */
@@ -122,19 +133,19 @@ public final class Peer {
         return distanceClass;
     }
 
-    /** Returns whether traffic with this peer may cross a scarce link. */
-    public boolean isFar() {
+    /** Returns whether the peer is at another site, so that its traffic shares a link with that of other servers. */
+    public boolean isShared() {
         return getDistanceClass() > 0;
     }
 
     /** Returns whether the measured round trip is that of a local network, whatever the sites. Little is then in flight. */
     public boolean hasShortRoundTrip() {
-        return roundTripMillis >= 0 && roundTripMillis < NEAR_ROUND_TRIP_MILLIS;
+        return path.getRoundTripMillis() >= 0 && path.getRoundTripMillis() < PathEstimator.LOCAL_ROUND_TRIP_MILLIS;
     }
 
-    /** Returns whether the peer is far and not known to have a short round trip, over which a second source wastes little. */
+    /** Returns whether the peer is at another site and not known to have a short round trip, over which a second source wastes little. */
     public boolean hasLongRoundTrip() {
-        return isFar() && !hasShortRoundTrip();
+        return isShared() && !hasShortRoundTrip();
     }
 
     public PeerStatus getStatus(long now) {
@@ -143,14 +154,14 @@ public final class Peer {
                 name,
                 descriptor,
                 isConnected(),
-                roundTripMillis,
+                path.getRoundTripMillis(),
                 failureCount > 0 ? failedSinceWallMillis : -1,
                 throttled ? evidence : "");
     }
 
     /** Returns the longest round trip that does not yet indicate a queue. */
     long getUncongestedRoundTripMillis() {
-        return 3L * minRoundTripMillis / 2;
+        return 3L * path.getMinRoundTripMillis() / 2;
     }
 
     void setDescriptor(Descriptor value) {
@@ -159,8 +170,7 @@ public final class Peer {
     }
 
     void recordRoundTrip(int millis) {
-        roundTripMillis = millis;
-        minRoundTripMillis = minRoundTripMillis < 0 ? millis : Math.min(minRoundTripMillis, millis);
+        path.recordRoundTrip(millis, failureCount > 0);
         distanceClass = classifyDistance();
     }
 
@@ -188,14 +198,7 @@ public final class Peer {
         if (labeled && site.equals(ownSite)) {
             return 0;
         }
-        if (minRoundTripMillis < 0) {
-            return labeled ? 1 : -1;
-        }
-        int result = labeled ? 1 : 0;
-        for (int limit = NEAR_ROUND_TRIP_MILLIS; limit <= Math.min(minRoundTripMillis, 10_000); limit *= 4) {
-            result++;
-        }
-        return result;
+        return labeled ? 1 + Math.max(0, path.getDelayClass()) : path.getDelayClass();
     }
 
     @Override

@@ -3,11 +3,13 @@ package org.dunmore.weft.federation.peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -17,8 +19,10 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
+import org.dunmore.weft.federation.wire.Message.Hello;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
+import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +83,7 @@ public final class PeerManager {
     private final Scheduler scheduler;
     private final Listener listener;
     private final Directory directory;
+    private final SiteMap sites;
     private final Dialer dialer;
     private final SeedDialer seedDialer;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
@@ -101,6 +106,7 @@ public final class PeerManager {
         this.listener = listener;
         scheduler = context.scheduler();
         directory = new Directory(context, new DirectoryListener());
+        sites = new SiteMap(context.getServerName());
         dialer = new Dialer(context, this);
         seedDialer = new SeedDialer(context, this);
         forwardAlarm = new Alarm(scheduler, this::forwardRecords);
@@ -115,6 +121,10 @@ public final class PeerManager {
 
     public Directory getDirectory() {
         return directory;
+    }
+
+    public SiteMap getSites() {
+        return sites;
     }
 
     public Dialer getDialer() {
@@ -283,9 +293,11 @@ public final class PeerManager {
 
     long handleMessage(Connection connection, Message message) {
         long cost = MESSAGE_COST;
+        long formerSentBytes = connection.sentControlBytes;
         try {
             cost += switch (message) {
-                case Ping _, Pong _ -> 0;
+                case Ping _, Pong _, Unknown _ -> 0;
+                case Hello hello -> handleHello(connection, hello);
                 case DirectoryDigest digest -> directory.handleDigest(connection, digest);
                 case DirectorySummary summary -> directory.handleSummary(connection, summary);
                 case DirectoryRecords records -> directory.handleRecords(records);
@@ -294,8 +306,20 @@ public final class PeerManager {
         } catch (MalformedDataException e) {
             connection.rejectPeer("sent an invalid " + message.getClass().getSimpleName() + ": " + e.getMessage());
         }
-        connection.chargeOverhead(cost, "requests");
+        connection.chargeOverhead(
+                cost + connection.getResponseCost(connection.sentControlBytes - formerSentBytes), "requests");
         return cost;
+    }
+
+    private static long handleHello(Connection connection, Hello hello) {
+        connection.features = Set.copyOf(hello.features());
+        connection.getPeer().reportedSiteName = hello.siteName();
+        return hello.features().size();
+    }
+
+    private void sendHello(Connection connection) {
+        connection.sendMessage(
+                new Hello(Protocol.FEATURES, context.settings().site().isEmpty() ? sites.getOwnSiteName() : ""));
     }
 
     void notifyReachabilityChanged(Peer peer) {
@@ -352,8 +376,9 @@ public final class PeerManager {
         Connection connection = new Connection(connectionId, peer, certificate, outbound, this, scheduler);
         connections.put(connectionId, connection);
         peer.connection = connection;
-        LOG.debug("Connected to {}, round trip {} ms", peer.getName(), peer.roundTripMillis);
+        LOG.debug("Connected to {}, round trip {} ms", peer.getName(), peer.path.getRoundTripMillis());
         connection.chargeOverhead(CONNECTION_COST, "connections");
+        sendHello(connection);
         sendDirectoryDigest(connection);
         listener.onConnected(connection);
         dialer.recordConnected(peer);
@@ -402,6 +427,10 @@ public final class PeerManager {
                     && (longestSilent == null || connection.lastHeardMillis < longestSilent.lastHeardMillis)) {
                 longestSilent = connection;
             }
+        }
+        if (sites.updateOwnSite(directory.getPeers(), directory::findPeer)
+                && context.settings().site().isEmpty()) {
+            connections.values().forEach(this::sendHello);
         }
         if (connections.isEmpty()) {
             seedDialer.requestConnections();

@@ -61,7 +61,7 @@ final class GapProgress {
         if (isCostly(link)) {
             return BACKLOG_STALL_FACTOR * getCongestedStallMillis(link);
         }
-        return link.getPeer().isFar() ? getStallMillis(link) : 0;
+        return link.getPeer().isShared() ? getStallMillis(link) : 0;
     }
 
     /** A report lapses while its source retransmits, so it counts for a stall time more. */
@@ -85,7 +85,7 @@ final class GapProgress {
         return (!link.getPeer().hasShortRoundTrip() && transfer.isInUsualPause(now))
                 || now - transfer.getLastChunkMillis() < getBacklogWaitMillis(link, now)
                 || transfer.getRate(getStallMillis(link), now)
-                        >= (link.getPeer().isFar() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
+                        >= (link.getPeer().isShared() ? FAR_PROGRESS_RATE : NEAR_PROGRESS_RATE);
     }
 
     /** Returns whether a needless fetch would take a scarce link, or be one of many: last-resort links are numerous. */
@@ -99,7 +99,7 @@ final class GapProgress {
     }
 
     static long getStallMillis(RoomLink link) {
-        return (link.getPeer().isFar() ? FAR_STALL_MILLIS : NEAR_STALL_MILLIS)
+        return (link.getPeer().isShared() ? FAR_STALL_MILLIS : NEAR_STALL_MILLIS)
                 + STALL_ROUND_TRIPS * link.getPeer().getRoundTripMillis();
     }
 }

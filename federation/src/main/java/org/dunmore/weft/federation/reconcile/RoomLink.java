@@ -217,7 +217,7 @@ public final class RoomLink {
                 return receivedPresence.size() / 8;
             }
             case Backlog backlog -> {
-                reportedBacklogCount = backlog.eventCount();
+                reportedBacklogCount = backlog.expectedLength();
                 replica.wakeNow();
             }
             case Subscribe subscribe -> {
@@ -234,8 +234,7 @@ public final class RoomLink {
                 boolean permitted = replica.isMember(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
                 source.sendMessage(new Heads(roomId, heads));
-                return HeadsBuilder.estimateCost(room, heads)
-                        + source.getResponseCost((long) Head.TYPICAL_BYTES * heads.size());
+                return HeadsBuilder.estimateCost(room, heads);
             }
             case Heads heads -> {
                 smallGapCheck.acceptHeads(heads.heads());

@@ -79,7 +79,7 @@ final class RoomLister {
         }
         grantAllowance(connection, request.cursor(), nextRoomNumber, entries.size());
         connection.sendMessage(new RoomList(entries, nextRoomNumber, knownForMillis));
-        return cost + entries.size() * (ENTRY_COST + connection.getResponseCost(ListedRoom.TYPICAL_BYTES));
+        return cost + (long) entries.size() * ENTRY_COST;
     }
 
     /** Sends the peer its own latest event in the room, and returns the cost. */
@@ -97,7 +97,7 @@ final class RoomLister {
         byte[] encodedEvent = new EventCodec().encode(event);
         connection.sendMessage(new RoomProof(
                 roomId, certificate, encodedEvent, event.body().content(), requireNonNull(head.getSignature())));
-        return PROOF_COST + connection.getResponseCost((long) certificate.length + encodedEvent.length);
+        return PROOF_COST;
     }
 
     private void grantAllowance(Connection connection, int cursor, int nextCursor, int roomCount) {

@@ -12,7 +12,6 @@ import org.dunmore.weft.core.event.EventId;
  */
 public record Head(ServerKey origin, int sequence, EventId id, boolean exact) {
     public static final int MAX_COUNT = 7000;
-    public static final int TYPICAL_BYTES = 68;
 
     static Head read(ByteReader reader) {
         return new Head(ServerKey.read(reader), reader.readVarint(), EventId.read(reader), reader.readBoolean());

@@ -13,6 +13,19 @@ public sealed interface Message {
         RoomId roomId();
     }
 
+    /**
+     * The first message on a connection, repeated when it changes.
+     *
+     * @param features the optional protocol features that the sender implements
+     * @param siteName the name of a server that identifies the sender's site; empty if the sender has a site label
+     */
+    record Hello(List<String> features, String siteName) implements Message {
+        public static final int MAX_FEATURES = 256;
+    }
+
+    /** A message of a later version, which is skipped. */
+    record Unknown(int type) implements Message {}
+
     /** Asks for an immediate {@link Pong}. */
     record Ping() implements Message {}
 
@@ -46,18 +59,35 @@ public sealed interface Message {
         EAGER
     }
 
-    /** Some or all of the sender's tips. */
-    record Announce(RoomId roomId, List<EventId> tips) implements RoomMessage {
+    /**
+     * Some or all of the sender's tips.
+     *
+     * @param chainLengths empty unless the sender's log has grown by a large gap since its last announcement
+     */
+    record Announce(RoomId roomId, List<EventId> tips, List<ChainLength> chainLengths) implements RoomMessage {
         public static final int MAX_TIPS = 256;
+        public static final int MAX_CHAIN_LENGTHS = 2048;
+        /** About 50 KB, against which a handshake or a list of chain lengths is cheap. */
+        public static final int LARGE_GAP_EVENT_COUNT = 1024;
+
+        public Announce(RoomId roomId, List<EventId> tips) {
+            this(roomId, tips, List.of());
+        }
     }
+
+    /** The sequence of the latest event of the origin whose key starts with the four bytes {@code keyPrefix}. */
+    record ChainLength(int keyPrefix, int length) {}
 
     /** The members that the sender reaches other than through the receiver, as 32-bit name hashes. */
     record Presence(RoomId roomId, List<Integer> memberHashes) implements RoomMessage {
         public static final int MAX_MEMBERS = 8192;
     }
 
-    /** How many events of a large gap the sender expects other than from the receiver. It stands until the next. */
-    record Backlog(RoomId roomId, int eventCount) implements RoomMessage {}
+    /**
+     * The number of events that the sender will hold after a large gap that it receives other than from the receiver; 0
+     * without such a gap. It stands until the next.
+     */
+    record Backlog(RoomId roomId, int expectedLength) implements RoomMessage {}
 
     /**
      * Opens a stream of the events that {@code heads} do not cover, and replaces any earlier stream of the room.
@@ -142,7 +172,6 @@ public sealed interface Message {
      */
     record ListedRoom(RoomId roomId, @Nullable EventId ownEventId, List<EventId> tips) {
         public static final int MAX_TIPS = 4;
-        public static final int TYPICAL_BYTES = 100;
     }
 
     record RoomProofRequest(RoomId roomId) implements RecoveryMessage {}

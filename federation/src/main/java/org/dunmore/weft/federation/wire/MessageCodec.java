@@ -16,12 +16,14 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Backlog;
+import org.dunmore.weft.federation.wire.Message.ChainLength;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
 import org.dunmore.weft.federation.wire.Message.Heads;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.Hello;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.Link;
@@ -45,6 +47,7 @@ import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
 
@@ -57,6 +60,11 @@ public final class MessageCodec {
     public static byte[] encode(Message message) {
         ByteWriter out = new ByteWriter(message instanceof PackChunk chunk ? chunk.bytes().length + 20 : 64);
         switch (message) {
+            case Hello m ->
+                out.writeByte(0)
+                        .writeList(m.features(), (name, w) -> w.writeString(name))
+                        .writeString(m.siteName());
+            case Unknown m -> out.writeByte(m.type());
             case Ping _ -> out.writeByte(1);
             case Pong _ -> out.writeByte(2);
             case DirectoryDigest m -> out.writeByte(3).writeLong(m.digest());
@@ -80,11 +88,16 @@ public final class MessageCodec {
                         .writeLong(m.knownForMillis());
             case RoomProofRequest m -> m.roomId().write(out.writeByte(15));
             case Link m -> writeEnum(m.mode(), writeHeader(16, m, out));
-            case Announce m -> writeHeader(17, m, out).writeList(m.tips(), EventId::write);
+            case Announce m ->
+                writeHeader(17, m, out)
+                        .writeList(m.tips(), EventId::write)
+                        .writeList(
+                                m.chainLengths(),
+                                (chain, w) -> w.writeInt(chain.keyPrefix()).writeVarint(chain.length()));
             case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
-            case Backlog m -> writeHeader(30, m, out).writeVarint(m.eventCount());
+            case Backlog m -> writeHeader(30, m, out).writeVarint(m.expectedLength());
             case Credit m -> writeHeader(31, m, out).writeVarint(m.streamId()).writeVarint(m.byteCount());
             case RemovalHint m -> writeHeader(21, m, out).writeString(m.writerName());
             case HeadsRequest m -> writeHeader(22, m, out);
@@ -115,11 +128,18 @@ public final class MessageCodec {
         return out.toByteArray();
     }
 
-    /** Throws {@link MalformedDataException} unless {@code frame} is exactly one message within the limits. */
+    /** Throws {@link MalformedDataException} unless {@code frame} starts with a message within the limits. Further bytes are fields of a later version. */
     public static Message decode(byte[] frame) {
         ByteReader in = new ByteReader(frame);
         int type = in.readByte();
-        Message message = switch (type) {
+        return switch (type) {
+            case 0 ->
+                new Hello(
+                        in.readList(
+                                Hello.MAX_FEATURES,
+                                "feature count",
+                                r -> r.readString(Identifiers.MAX_BYTES, "feature name")),
+                        in.readString(Identifiers.MAX_BYTES, "site name"));
             case 1 -> new Ping();
             case 2 -> new Pong();
             case 3 -> new DirectoryDigest(in.readLong());
@@ -147,41 +167,43 @@ public final class MessageCodec {
                         in.readVarint(),
                         in.readLong());
             case 15 -> new RoomProofRequest(RoomId.read(in));
-            default -> readRoomMessage(type, RoomId.read(in), in);
-        };
-        in.requireEnd();
-        return message;
-    }
 
-    private static RoomMessage readRoomMessage(int type, RoomId roomId, ByteReader in) {
-        return switch (type) {
-            case 16 -> new Link(roomId, readEnum(LinkMode.values(), in));
-            case 17 -> new Announce(roomId, readTips(in));
-            case 18 -> new Presence(roomId, in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
-            case 19 -> readSubscribe(roomId, in);
-            case 20 -> new Unsubscribe(roomId);
-            case 30 -> new Backlog(roomId, in.readVarint());
-            case 31 -> new Credit(roomId, in.readVarint(), in.readVarint());
-            case 21 -> new RemovalHint(roomId, in.readString(Identifiers.MAX_BYTES, "server name"));
-            case 22 -> new HeadsRequest(roomId);
-            case 23 -> new Heads(roomId, readHeads(in));
-            case 24 -> new UnknownRoom(roomId);
+            case 16 -> new Link(RoomId.read(in), readEnum(LinkMode.values(), in));
+            case 17 ->
+                new Announce(
+                        RoomId.read(in),
+                        readTips(in),
+                        in.readList(
+                                Announce.MAX_CHAIN_LENGTHS,
+                                "chain count",
+                                r -> new ChainLength(r.readInt(), r.readVarint())));
+            case 18 ->
+                new Presence(RoomId.read(in), in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
+            case 19 -> readSubscribe(RoomId.read(in), in);
+            case 20 -> new Unsubscribe(RoomId.read(in));
+            case 30 -> new Backlog(RoomId.read(in), in.readVarint());
+            case 31 -> new Credit(RoomId.read(in), in.readVarint(), in.readVarint());
+            case 21 -> new RemovalHint(RoomId.read(in), in.readString(Identifiers.MAX_BYTES, "server name"));
+            case 22 -> new HeadsRequest(RoomId.read(in));
+            case 23 -> new Heads(RoomId.read(in), readHeads(in));
+            case 24 -> new UnknownRoom(RoomId.read(in));
             case 25 ->
                 new RoomProof(
-                        roomId,
+                        RoomId.read(in),
                         in.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"),
                         in.readSizedBytes(MAX_ENCODED_EVENT_BYTES, "event length"),
                         in.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "content length"),
                         in.readBytes(Ed25519.SIGNATURE_BYTES));
-            case 26 -> new Offer(roomId, EventId.read(in));
+            case 26 -> new Offer(RoomId.read(in), EventId.read(in));
             case 27 ->
                 new Invite(
-                        roomId,
+                        RoomId.read(in),
                         EventId.read(in),
                         in.readList(Invite.MAX_STATE_EVENTS, "stripped event count", MessageCodec::readStrippedEvent));
-            case 28 -> new Receipt(roomId, EventId.read(in), in.readBoolean(), readTips(in));
-            case 29 -> new HoldersQuery(roomId, in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
-            default -> throw new MalformedDataException("unknown message type " + type);
+            case 28 -> new Receipt(RoomId.read(in), EventId.read(in), in.readBoolean(), readTips(in));
+            case 29 ->
+                new HoldersQuery(RoomId.read(in), in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
+            default -> new Unknown(type);
         };
     }
 

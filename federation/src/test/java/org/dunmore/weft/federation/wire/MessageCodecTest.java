@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -17,6 +18,7 @@ import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
 import org.dunmore.weft.federation.wire.Message.Heads;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.Hello;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.Link;
@@ -39,6 +41,7 @@ import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,7 @@ class MessageCodecTest {
     private final byte[] bytes = id.toBytes();
     private final List<Head> heads = List.of(new Head(new ServerKey(bytes), 70_000, id, true));
     private final List<Message> messages = List.of(
+            new Hello(List.of("feature"), "north"),
             new Ping(),
             new Pong(),
             new DirectoryDigest(-5),
@@ -91,6 +95,17 @@ class MessageCodecTest {
     }
 
     @Test
+    void skipsMessagesAndFieldsOfLaterVersions() {
+        assertThat(MessageCodec.decode(new byte[] {(byte) 250, 1, 2, 3})).isEqualTo(new Unknown(250));
+        for (Message message : messages) {
+            byte[] frame = MessageCodec.encode(message);
+            assertThat(MessageCodec.decode(Arrays.copyOf(frame, frame.length + 9)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(message);
+        }
+    }
+
+    @Test
     void mutatedFramesAreRefusedOrCanonical() {
         for (int i = 0; i < 30_000; i++) {
             decodeIsCanonical(WireSamples.mutateBytes(MessageCodec.encode(messages.get(i % messages.size())), random));
@@ -100,7 +115,7 @@ class MessageCodecTest {
     @FuzzTest(maxDuration = "1m")
     void decodeIsCanonical(byte[] frame) {
         try {
-            assertThat(MessageCodec.encode(MessageCodec.decode(frame))).isEqualTo(frame);
+            assertThat(frame).startsWith(MessageCodec.encode(MessageCodec.decode(frame)));
         } catch (MalformedDataException refusal) {
             assertThat(refusal).message().isNotEmpty();
         }

@@ -1,0 +1,48 @@
+package org.dunmore.weft.federation.peer;
+
+/** The delay of the path to one peer, from the round trips of TCP handshakes. */
+final class PathEstimator {
+    /** A peer with a shorter round trip is on this server's local network, unless site labels say otherwise. */
+    static final int LOCAL_ROUND_TRIP_MILLIS = 20;
+
+    private static final long LOCAL_PERIOD_MILLIS = 500;
+    private static final long SHARED_PERIOD_MILLIS = 1000;
+    /** A request, its response, and two retransmissions. */
+    private static final int PERIOD_ROUND_TRIPS = 3;
+
+    private int roundTripMillis = -1;
+    private int minRoundTripMillis = -1;
+
+    /** {@code afterOutage} says that the route may have changed since the last sample. */
+    void recordRoundTrip(int millis, boolean afterOutage) {
+        boolean leftLocalNetwork = minRoundTripMillis < LOCAL_ROUND_TRIP_MILLIS
+                && millis >= LOCAL_ROUND_TRIP_MILLIS
+                && (afterOutage || millis >= 4 * LOCAL_ROUND_TRIP_MILLIS);
+        roundTripMillis = millis;
+        minRoundTripMillis = minRoundTripMillis < 0 || leftLocalNetwork ? millis : Math.min(minRoundTripMillis, millis);
+    }
+
+    /** Returns the latest round trip, or -1 before the first sample. */
+    int getRoundTripMillis() {
+        return roundTripMillis;
+    }
+
+    /** Returns the least round trip of the present route, or -1 before the first sample. */
+    int getMinRoundTripMillis() {
+        return minRoundTripMillis;
+    }
+
+    /** Returns 0 for a local round trip, one more for each fourfold of it, and -1 before the first sample. */
+    int getDelayClass() {
+        int delayClass = minRoundTripMillis < 0 ? -1 : 0;
+        for (long limit = LOCAL_ROUND_TRIP_MILLIS; limit <= minRoundTripMillis; limit *= 4) {
+            delayClass++;
+        }
+        return delayClass;
+    }
+
+    long getPeriodMillis(boolean shared) {
+        return (shared ? SHARED_PERIOD_MILLIS : LOCAL_PERIOD_MILLIS)
+                + (long) PERIOD_ROUND_TRIPS * Math.max(0, minRoundTripMillis);
+    }
+}
