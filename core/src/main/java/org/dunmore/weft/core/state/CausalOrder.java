@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
@@ -10,6 +11,8 @@ import org.dunmore.weft.core.collection.PersistentBitSet;
  * negative answers without the event's past, which may have left the cache. It never affects an answer.
  */
 final class CausalOrder {
+    private static final int LANDMARK_BLOCK_LENGTH = 1024;
+
     private final AuthGraph graph;
     private final FrontierTable table;
     private final FrontierMerger merger;
@@ -17,6 +20,9 @@ final class CausalOrder {
 
     /** By event index. Extended on demand. */
     private final LongArrayList eventTimes = new LongArrayList();
+
+    /** By event index: an ancestor in an earlier block of indexes, or NONE. Few are distinct, so their pasts stay cached. */
+    private final IntArrayList landmarks = new IntArrayList();
 
     /** By half of an even frontier ID: the greatest logical time of its elements. Extended on demand. */
     private final LongArrayList frontierTimes = LongArrayList.of(0);
@@ -30,9 +36,13 @@ final class CausalOrder {
 
     /** Returns whether the event {@code ancestor} is a proper ancestor of the event {@code descendant}. */
     boolean isAncestor(int ancestor, int descendant) {
-        return mayBeAncestor(ancestor, descendant)
-                && (AuthGraph.getIndex(graph.getEvent(descendant).replaced) == ancestor
-                        || getPast(descendant).contains(ancestor));
+        if (!mayBeAncestor(ancestor, descendant)) {
+            return false;
+        }
+        int landmark = landmarks.getInt(descendant);
+        return AuthGraph.getIndex(graph.getEvent(descendant).replaced) == ancestor
+                || (mayBeAncestor(ancestor, landmark) && getPast(landmark).contains(ancestor))
+                || getPast(descendant).contains(ancestor);
     }
 
     /**
@@ -61,14 +71,15 @@ final class CausalOrder {
 
     long getLogicalTime(int index) {
         while (eventTimes.size() <= index) {
-            appendEventTime();
+            indexNextEvent();
         }
         return eventTimes.getLong(index);
     }
 
-    /** Discards the times of the events and frontiers that a rollback removed. */
-    void truncateTimes() {
+    /** Discards the events and frontiers that a rollback removed. */
+    void truncateIndex() {
         eventTimes.size(Math.min(eventTimes.size(), graph.size()));
+        landmarks.size(eventTimes.size());
         frontierTimes.size(Math.min(frontierTimes.size(), table.size() + 1));
     }
 
@@ -92,13 +103,16 @@ final class CausalOrder {
         return start;
     }
 
-    private void appendEventTime() {
+    private void indexNextEvent() {
         StateEvent event = graph.getEvent(eventTimes.size());
         // A record refers only to events and records that existed before it.
         while (!FrontierTable.isSingleton(event.frontierBefore) && 2 * frontierTimes.size() <= event.frontierBefore) {
             frontierTimes.add(computeRecordTime(2 * frontierTimes.size()));
         }
         eventTimes.add(Math.max(event.getTimestamp(), getFrontierTime(event.frontierBefore) + 1));
+        int parent = event.index == 0 ? AuthGraph.NONE : table.getNewestElement(event.frontierBefore);
+        boolean isSameBlock = parent >= event.index - event.index % LANDMARK_BLOCK_LENGTH;
+        landmarks.add(isSameBlock ? landmarks.getInt(parent) : parent);
     }
 
     private long computeRecordTime(int frontier) {

@@ -203,7 +203,7 @@ public final class StateGraph {
         merger.evictFrontiers(isRemoved);
         frontierTable.truncate(committedFrontierCount);
         graph.truncate(committedEventCount);
-        causalOrder.truncateTimes();
+        causalOrder.truncateIndex();
         keys.truncate(committedKeyCount);
         uncommittedRestrictions = new MessageRestrictions();
     }
