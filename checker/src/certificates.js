@@ -5,7 +5,7 @@ import { ExportError } from "./report.js";
 import { importPublicKey } from "./public-key.js";
 
 /** @typedef {import("node:crypto").KeyObject} KeyObject */
-/** @typedef {{key: string, name: string}} Origin */
+/** @typedef {{key: string, name: string, generation: number}} Origin */
 
 const MAX_CERTIFICATE_BYTES = 1024;
 const SIGNATURE_HEADER = Buffer.from("300506032b6570034100", "hex");
@@ -80,7 +80,7 @@ export class CertificateStore {
     requireValid(name && isServerName(name), `subject ${certificate.subject} is not one server name`);
     const generation = Number.parseInt(certificate.serialNumber, 16);
     requireValid(generation >= 1 && generation < 2 ** 31, `generation ${generation} of ${name} is out of range`);
-    const origin = this.originsByKey.get(key) ?? { key, name };
+    const origin = this.originsByKey.get(key) ?? { key, name, generation };
     requireValid(origin.name === name, `one key is certified for ${origin.name} and ${name}`);
     this.originsByKey.set(key, origin);
     this.#originsByCertificate.set(base64, origin);

@@ -3,6 +3,7 @@ import { existsSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { CertificateStore } from "./certificates.js";
 import { getExportedEvent } from "./decode-export.js";
+import { findErasures, isValidProof } from "./erasure.js";
 import { formatId } from "./identifiers.js";
 import { PossibleModeration } from "./moderation.js";
 import { Replica } from "./replica.js";
@@ -16,6 +17,8 @@ import { Room } from "./room.js";
 class ExportReader {
   /** In the export's order. @type {RoomEvent[]} */
   events = [];
+  /** @type {Set<RoomEvent>} */
+  #erasedEvents = new Set();
   /** For each event index in this export, whether a signature covers it. @type {boolean[]} */
   #covered = [];
   /** @type {Map<string, import("./certificates.js").Origin>} */
@@ -96,6 +99,20 @@ class ExportReader {
       this.#addViolation("verdict", formatId(event.id), message);
     }
     if (exported.isSignatureValid !== null) this.#addSignature(event, exported.isSignatureValid);
+    if (exported.erasure) {
+      this.#erasedEvents.add(event);
+      if (isValidProof(event, exported.erasure, this.certificates)) return;
+      this.#addViolation("erasure", formatId(event.id), "the content is erased without a valid proof of its origin");
+    } else if (event.erasedHash !== null) {
+      Object.assign(event, { content: exported.content, erasedHash: null });
+    }
+  }
+
+  /** @param {Replica} replica Of this export. */
+  checkErasures(replica) {
+    for (const { id } of replica.moderation.erasedEvents.filter((event) => !this.#erasedEvents.has(event))) {
+      this.#addViolation("erasure", formatId(id), "the export has the content, and an erasure event that erases it");
+    }
   }
 
   /** @param {RoomEvent} event @param {boolean} isValid */
@@ -162,9 +179,10 @@ export async function checkExports(run, pool, report) {
   for (const room of rooms) {
     const readers = readersByRoom[room.index].filter((reader) => reader.finishExport());
     isComplete &&= readers.length === readersByRoom[room.index].length;
-    const possible = new PossibleModeration(room);
+    const possible = new PossibleModeration(room, findErasures(room, certificates));
     possibleModeration.push(possible);
     replicas.push(readers.map((reader) => new Replica(room, reader.server, reader.events, possible)));
+    readers.forEach((reader, index) => reader.checkErasures(replicas[room.index][index]));
     if (readers.length === 0) continue;
     checkForks(room, run, report);
     report.addCount("rooms");

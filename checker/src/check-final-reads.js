@@ -26,6 +26,7 @@ export function findFinalReplicas(run, replicas, report) {
       for (const server of group) byServer.set(server, first);
       report.addCount("void_events", first.moderation.voidEvents.size);
       report.addCount("redacted_events", first.moderation.redactedBecause.size);
+      report.addCount("erased_events", first.moderation.erasedEvents.length);
       report.addCount("labeled_events", first.moderation.labeledEvents.size);
       for (const other of others.filter((replica) => !isDeepStrictEqual(replica.held, first.held))) {
         byServer.set(other.server, other);

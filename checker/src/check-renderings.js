@@ -1,7 +1,7 @@
 // Compares each event that a client received with the exported event of the same ID.
 import { isDeepStrictEqual } from "node:util";
 import { getRedactedContent, isOriginalContent } from "./client-content.js";
-import { getRenderedEvent, SYNTHETIC } from "./decode-renderings.js";
+import { computeErasureNoticeId, getRenderedEvent, SYNTHETIC } from "./decode-renderings.js";
 import { MEMBER, REDACTION } from "./event-types.js";
 import { computeId, formatId, parseEventId } from "./identifiers.js";
 import { isShowable } from "./room.js";
@@ -59,7 +59,9 @@ function checkRendering({ report, run, possibleModeration, lostStateKeys }, line
   const isExplained = because
     ? possible.redactions.get(because) === event
     : line.redactedBecause === undefined || (run.hasLocalDiskLoss && run.mayLoseEventsOf(line.redactionSender));
-  if (!isExplained) {
+  const isErasureNotice =
+    possible.erasures.has(event) && line.redactedBecause === formatId(computeErasureNoticeId(event.id));
+  if (!isExplained && !isErasureNotice) {
     addViolation("redaction", `redacted because of ${line.redactedBecause}, which has no effect`);
   }
   if (event.type === REDACTION && isShowable(event) && !possible.redactions.has(event)) {
@@ -73,7 +75,11 @@ function checkRendering({ report, run, possibleModeration, lostStateKeys }, line
 /** @param {Context} context @param {RenderedEvent} line @returns {Rendering} */
 function readRendering(context, line) {
   const event = context.eventsById.get(line.id);
-  const isVerbatim = event?.stateKey === null && line.contentJson === event.content && line.contentJson !== "null";
+  const isVerbatim =
+    event?.stateKey === null &&
+    event.erasedHash === null &&
+    line.contentJson === event.content &&
+    line.contentJson !== "null";
   const isRedacted = event !== undefined && !isVerbatim && !isOriginalContent(event, JSON.parse(line.contentJson));
   if (event) checkRendering(context, line, event, isRedacted);
   else if (line.stateKey !== null && !line.isSynthetic) context.lostStateKeys.add(`${line.type} ${line.stateKey}`);

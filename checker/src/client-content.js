@@ -1,20 +1,13 @@
 // Compares the content that clients send and see with stored content, by "The form of an event" in docs/history.md.
 import { isDeepStrictEqual } from "node:util";
 import { isObject, parseValidContent } from "./content.js";
-import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
+import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";
+import { CREATE, MEMBER, POWER_LEVELS } from "./event-types.js";
+import { computeId } from "./identifiers.js";
 import { hasEmptyKey } from "./state.js";
 
 /** @typedef {import("./content.js").Content} Content */
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
-
-const PROPERTIES_AFTER_REDACTION = new Map([
-  [MEMBER, ["membership", "join_authorised_via_users_server"]],
-  [JOIN_RULES, ["join_rule", "allow"]],
-  [POWER_LEVELS, "ban events events_default invite kick redact state_default users users_default".split(" ")],
-  ["m.room.history_visibility", ["history_visibility"]],
-  [REDACTION, ["redacts"]],
-  [SEAL, ["sealed"]],
-]);
 
 /** Invalid content reads as `{}`. @param {RoomEvent} event @returns {Content} */
 export function getContent(event) {
@@ -29,8 +22,18 @@ function addCreators(event, content) {
   return { ...content, users: { ...content.users, ...Object.fromEntries(creators) } };
 }
 
+/** Servers store compact JSON, so the hash identifies content that no export has. @param {RoomEvent} event @param {Content} served */
+function hasErasedHash(event, served) {
+  const stored = structuredClone(served);
+  if (hasEmptyKey(event, POWER_LEVELS)) {
+    for (const creator of event.room.stateGraph.rules?.creators ?? []) delete stored.users?.[creator];
+  }
+  return computeId(Buffer.from(JSON.stringify(stored))) === event.erasedHash;
+}
+
 /** @param {RoomEvent} event @param {unknown} served */
 export function isOriginalContent(event, served) {
+  if (event.erasedHash !== null) return isObject(served) && hasErasedHash(event, served);
   if (event.stateKey === null && isObject(served) && JSON.stringify(served) === event.content) return true;
   return isDeepStrictEqual(served, addCreators(event, getContent(event)));
 }
@@ -54,5 +57,6 @@ export function isSentContent(event, sent) {
   if (event.type !== MEMBER) return isOriginalContent(event, addCreators(event, sent));
   // The server may add profile properties.
   const stored = getContent(event);
+  if (event.erasedHash !== null) return sent.membership === stored.membership;
   return isDeepStrictEqual({ ...stored, ...sent }, stored);
 }

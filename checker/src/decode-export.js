@@ -2,14 +2,14 @@
 import { isUtf8 } from "node:buffer";
 import { verify } from "node:crypto";
 import { convertToColumns } from "./columns.js";
-import { decodeEvent } from "./event-encoding.js";
+import { computeRemnant, hasRemnant } from "./erasure.js";
+import { decodeEvent, decodeProofs, MAX_CONTENT_BYTES } from "./event-encoding.js";
+import { ERASURE } from "./event-types.js";
 import { computeId, formatId } from "./identifiers.js";
 import { importPublicKey } from "./public-key.js";
 import { ExportError } from "./report.js";
 
 /** @typedef {ReturnType<typeof decodeEventLine>} ExportedEvent */
-
-const MAX_CONTENT_BYTES = 65536;
 
 /** @type {Map<string, ReturnType<typeof importPublicKey>>} */
 const publicKeys = new Map();
@@ -22,18 +22,37 @@ function verifySignature(key, id, signature) {
   return !!publicKey && verify(null, message, publicKey, Buffer.from(signature, "base64"));
 }
 
-/** @param {{event_id: string, encoded: string, content: string, signature: string | null, verdict: string}} line */
+/** @param {{event_id: string, encoded: string, content: string, erasure?: import("./erasure.js").ErasureProof, signature: string | null, verdict: string}} line */
 function decodeEventLine(line) {
   const encoded = Buffer.from(line.encoded, "base64");
   const id = computeId(encoded);
   if (formatId(id) !== line.event_id) throw new ExportError("event_id", `the encoding hashes to ${formatId(id)}`);
-  const { roomId, originKey, sequence, previous, parents, sender, type, stateKey, timestamp, contentHash } =
-    decodeEvent(encoded);
+  const {
+    format,
+    roomId,
+    originKey,
+    sequence,
+    previous,
+    parents,
+    sender,
+    type,
+    stateKey,
+    timestamp,
+    remnant,
+    contentHash,
+  } = decodeEvent(encoded);
   const content = Buffer.from(line.content, "base64");
   if (content.length > MAX_CONTENT_BYTES) throw new ExportError("event_encoding", `${content.length} content bytes`);
-  if (computeId(content) !== contentHash) throw new ExportError("content_hash", "content has another hash");
+  if (!line.erasure && computeId(content) !== contentHash)
+    throw new ExportError("content_hash", "content has another hash");
+  const text = isUtf8(content) ? content.toString() : null;
+  const expectedRemnant = hasRemnant({ type, stateKey }) ? computeRemnant(type, text) : "";
+  if ((remnant !== null && remnant !== expectedRemnant) || (line.erasure && text !== expectedRemnant)) {
+    throw new ExportError("content_hash", "content has another remnant");
+  }
   return {
     id,
+    format,
     roomId,
     originKey,
     sequence,
@@ -44,7 +63,12 @@ function decodeEventLine(line) {
     /** The concatenated IDs of `previous`, if there is one, and the parents. */
     citedIds: (sequence > 1 ? previous : "") + parents.join(""),
     /** Null if the bytes are not UTF-8. */
-    content: isUtf8(content) ? content.toString() : null,
+    content: text,
+    erasure: line.erasure ?? null,
+    /** Null unless `content` is only the remnant. */
+    erasedHash: line.erasure ? contentHash : null,
+    /** Null unless this is an erasure event. */
+    proofs: sender === "" && type === ERASURE ? decodeProofs(content) : null,
     /** Null without a signature. */
     isSignatureValid: line.signature === null ? null : verifySignature(originKey, id, line.signature),
     verdict: line.verdict,
@@ -74,6 +98,7 @@ export function decodeExportLines(lines) {
 export function getExportedEvent(columns, row) {
   return {
     id: columns.id[row],
+    format: columns.format[row],
     roomId: columns.roomId[row],
     originKey: columns.originKey[row],
     sequence: columns.sequence[row],
@@ -83,6 +108,9 @@ export function getExportedEvent(columns, row) {
     timestamp: columns.timestamp[row],
     citedIds: columns.citedIds[row],
     content: columns.content[row],
+    erasure: columns.erasure[row],
+    erasedHash: columns.erasedHash[row],
+    proofs: columns.proofs[row],
     isSignatureValid: columns.isSignatureValid[row],
     verdict: columns.verdict[row],
   };

@@ -1,12 +1,17 @@
 // Reduces each line of events.jsonl.gz to the fields that the checks read.
 import { convertToColumns } from "./columns.js";
 import { isObject } from "./content.js";
-import { parseEventId } from "./identifiers.js";
+import { computeId, formatId, parseEventId } from "./identifiers.js";
 
 /** @typedef {ReturnType<typeof decodeRenderingLine>} RenderedEvent */
 
 export const SYNTHETIC = "org.dunmore.weft.synthetic";
 const BAN_LABEL = "org.dunmore.weft.concurrent_with_ban";
+
+/** The ID of the synthetic redaction of an erased event on which no redaction takes effect. @param {string} id */
+export function computeErasureNoticeId(id) {
+  return computeId(Buffer.from(SYNTHETIC + formatId(id).repeat(2)));
+}
 
 /** @param {any} line */
 function decodeRenderingLine(line) {

@@ -1,11 +1,15 @@
 // The canonical event encoding of docs/protocol.md.
 import { isUtf8 } from "node:buffer";
+import { hasRemnant } from "./erasure.js";
 import { ZERO_ID } from "./identifiers.js";
 import { ExportError } from "./report.js";
 
 const MAX_PARENTS = 64;
 const MAX_STRING_BYTES = 255;
 const MAX_SEQUENCE = 2 ** 31 - 1;
+const MAX_PROOFS = 32;
+const MAX_CERTIFICATE_BYTES = 1024;
+export const MAX_CONTENT_BYTES = 65536;
 
 /** @param {string} message */
 function createError(message) {
@@ -50,13 +54,18 @@ class FieldReader {
   }
 
   /** @param {string} field */
-  readString(field) {
-    const start = this.consumeBytes(this.readVarint(`length of ${field}`, MAX_STRING_BYTES));
+  readString(field, maxBytes = MAX_STRING_BYTES) {
+    const start = this.consumeBytes(this.readVarint(`length of ${field}`, maxBytes));
     const value = this.bytes.toString("utf8", start, this.offset);
     if (value.includes("\ufffd") && !isUtf8(this.bytes.subarray(start, this.offset))) {
       throw createError(`${field} is not UTF-8`);
     }
     return value;
+  }
+
+  /** @param {number} length */
+  readBase64(length) {
+    return this.bytes.toString("base64", this.consumeBytes(length), this.offset);
   }
 
   readTimestamp() {
@@ -92,7 +101,37 @@ export function decodeEvent(bytes) {
   if (stateKeyFlag > 1) throw createError(`state key flag is ${stateKeyFlag}`);
   const stateKey = stateKeyFlag === 1 ? reader.readString("state key") : null;
   const timestamp = reader.readTimestamp();
+  const remnant = format > 1 && hasRemnant({ type, stateKey }) ? reader.readString("remnant", MAX_CONTENT_BYTES) : null;
   const contentHash = reader.readId();
   if (reader.offset < bytes.length) throw createError(`${bytes.length - reader.offset} trailing bytes`);
-  return { format, roomId, originKey, sequence, previous, parents, sender, type, stateKey, timestamp, contentHash };
+  return {
+    format,
+    roomId,
+    originKey,
+    sequence,
+    previous,
+    parents,
+    sender,
+    type,
+    stateKey,
+    timestamp,
+    remnant,
+    contentHash,
+  };
+}
+
+/** The proofs in the content of an erasure event. Malformed content has none. @param {Buffer} content */
+export function decodeProofs(content) {
+  const reader = new FieldReader(content);
+  try {
+    const proofs = Array.from({ length: reader.readVarint("proof count", MAX_PROOFS) }, () => ({
+      targetId: reader.readId(),
+      signature: reader.readBase64(64),
+      certificate: reader.readBase64(reader.readVarint("certificate length", MAX_CERTIFICATE_BYTES)),
+    }));
+    return reader.offset === content.length ? proofs : [];
+  } catch (error) {
+    if (error instanceof ExportError) return [];
+    throw error;
+  }
 }

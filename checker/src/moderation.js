@@ -1,6 +1,7 @@
 // Seals, redactions and ban labels, as docs/history.md defines them.
 import { getContent } from "./client-content.js";
 import { appendToList } from "./collections.js";
+import { computeErasureNoticeId } from "./decode-renderings.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
 import { includesEvent } from "./state-graph.js";
@@ -49,8 +50,10 @@ export class PossibleModeration {
   /** @type {Set<string>} */
   bannedUsers = new Set();
 
-  /** @param {Room} room */
-  constructor(room) {
+  /** @param {Room} room @param {Map<RoomEvent, RoomEvent[]>} erasures For each event, the erasure events that erase it. */
+  constructor(room, erasures) {
+    this.erasures = erasures;
+    for (const target of erasures.keys()) this.#addRemoval(target, target);
     const stateEvents = room.stateGraph.table.events.slice(1);
     const seals = stateEvents.filter((event) => event.type === SEAL && event.content.sealed === true);
     for (const { type, stateKey, content } of stateEvents) {
@@ -116,7 +119,7 @@ function listPowerRemovals({ room, frontier }, userId) {
 
 /** The effect of moderation in one replica's current state. */
 export class CurrentModeration {
-  /** For each redacted event, its `redacted_because`. @type {Map<RoomEvent, RoomEvent>} */
+  /** For each redacted event, its `redacted_because`. @type {Map<RoomEvent, {id: string, sequence: number}>} */
   redactedBecause = new Map();
 
   /** @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible */
@@ -133,6 +136,12 @@ export class CurrentModeration {
       if (!least || (redaction.sequence - least.sequence || (redaction.id < least.id ? -1 : 1)) < 0) {
         this.redactedBecause.set(target, redaction);
       }
+    }
+    this.erasedEvents = [...possible.erasures]
+      .filter(([, erasures]) => erasures.some(({ index }) => replica.held[index]))
+      .map(([target]) => target);
+    for (const target of this.erasedEvents.filter((event) => !this.redactedBecause.has(event))) {
+      this.redactedBecause.set(target, { id: computeErasureNoticeId(target.id), sequence: target.sequence });
     }
   }
 

@@ -10,6 +10,7 @@ const PROMISES = Object.freeze({
   event_structure: "P5",
   signature: "P5",
   signature_coverage: "P5",
+  erasure: "P5",
   verdict: "P2",
   honest_fork: "P1",
   message_lost: "P1",

@@ -1,5 +1,5 @@
 // The union of a room's exports: a verified event graph with the checker's own verdicts.
-import { CREATE, MEMBER, REDACTION } from "./event-types.js";
+import { CREATE, ERASURE, MEMBER, REDACTION } from "./event-types.js";
 import { formatId, getServerName, isUserId, ZERO_ID } from "./identifiers.js";
 import { ExportError } from "./report.js";
 import { hasEmptyKey } from "./state.js";
@@ -12,6 +12,7 @@ import { StateGraph } from "./state-graph.js";
  * @property {Room} room
  * @property {number} index In the room's topological order.
  * @property {string} id
+ * @property {number} format
  * @property {Origin} origin
  * @property {number} sequence
  * @property {RoomEvent | undefined} previous
@@ -20,6 +21,8 @@ import { StateGraph } from "./state-graph.js";
  * @property {string | null} stateKey
  * @property {number} timestamp
  * @property {string | null} content Null if the bytes are not UTF-8.
+ * @property {string | null} erasedHash The content hash if every export has only the remnant, which is then `content`.
+ * @property {ReturnType<typeof import("./event-encoding.js").decodeProofs> | null} proofs Of an erasure event.
  * @property {boolean} isAccepted
  * @property {Frontier} frontierAfter
  */
@@ -143,6 +146,7 @@ export class Room {
       room: this,
       index: this.events.length,
       id,
+      format: exported.format,
       origin,
       sequence,
       previous,
@@ -151,6 +155,8 @@ export class Room {
       stateKey,
       timestamp,
       content,
+      erasedHash: exported.erasedHash,
+      proofs: exported.proofs,
       isAccepted: true,
       frontierAfter: frontier,
     };
@@ -162,7 +168,8 @@ export class Room {
 
   /** @param {RoomEvent} event */
   #checkMergeEvent({ type, stateKey, content, sequence, origin, frontierAfter }) {
-    requireWellFormed(type === "" && stateKey === null && content === "", "merge event has a type, key or content");
+    const isPlain = type === "" && content === "";
+    requireWellFormed(stateKey === null && (isPlain || type === ERASURE), "merge event has a type, key or content");
     if (sequence > 1) return;
     const hasJoinedUser = this.stateGraph.table
       .listEvents(this.stateGraph.getState(frontierAfter))

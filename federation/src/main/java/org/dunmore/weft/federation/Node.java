@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.Revocation;
@@ -15,8 +16,11 @@ import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.gateway.DirectOffers;
@@ -123,6 +127,11 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public RoomRecovery getRecovery() {
         return recovery;
+    }
+
+    /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
+    public Eraser startEraser(Function<Room, RoomView> views) {
+        return new Eraser(context, this, views, peers::isStorageAvailable);
     }
 
     @Override

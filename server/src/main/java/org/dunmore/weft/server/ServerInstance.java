@@ -163,7 +163,15 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         ClientApi clientApi = new ClientApi(context);
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(
-                setup, context, node, database, committer, newDriver.getCounters(), clientApi, clientServer));
+                setup,
+                context,
+                node,
+                database,
+                committer,
+                newDriver.getCounters(),
+                clientApi,
+                clientServer,
+                node.startEraser(clientApi::getView)));
         return new Components(
                 newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
     }

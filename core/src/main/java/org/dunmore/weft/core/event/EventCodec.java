@@ -19,6 +19,7 @@ public final class EventCodec {
     private final IdSorter sorter = new IdSorter();
     private final ByteWriter scratch = new ByteWriter(1024);
     private final byte[] contentHash = new byte[Sha256.BYTES];
+    private long parsedByteCount;
 
     /** Returns the bytes that an origin signs for the event {@code id}. */
     public static byte[] getSignedBytes(EventId id) {
@@ -91,8 +92,15 @@ public final class EventCodec {
         return scratch.toByteArray();
     }
 
-    /** Decodes a canonical encoding, and checks {@code content} against its content hash. */
-    public Event decode(byte[] encoded, byte[] content) {
+    /** Returns how many bytes of content were parsed for remnants since the last call. */
+    public long takeParsedByteCount() {
+        long count = parsedByteCount;
+        parsedByteCount = 0;
+        return count;
+    }
+
+    /** Decodes a canonical encoding. That has no content, so the event's body is erased, without a proof. */
+    public Event decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
         int format = reader.readByte();
         requireRule(
@@ -106,6 +114,11 @@ public final class EventCodec {
         String sender = reader.readString(Identifiers.MAX_BYTES, "sender length");
         String type = reader.readString(Identifiers.MAX_BYTES, "type length");
         String stateKey = reader.readBoolean() ? reader.readString(Identifiers.MAX_BYTES, "state key length") : null;
+        long timestamp = reader.readLong();
+        byte[] remnant = coversRemnant(format, type, stateKey != null)
+                ? reader.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "remnant length")
+                : new byte[0];
+        Erasure erasure = new Erasure(reader.readBytes(Sha256.BYTES), null);
         Event event = createEvent(
                 format,
                 roomReference,
@@ -113,9 +126,9 @@ public final class EventCodec {
                 sequence,
                 previous,
                 parents,
-                reader.readLong(),
-                new EventBody(sender, type, stateKey, content));
-        requireRule(Arrays.equals(encoded, scratch.toByteArray()), "encoding is not canonical or content hash differs");
+                timestamp,
+                new EventBody(sender, type, stateKey, remnant, erasure));
+        requireRule(Arrays.equals(encoded, scratch.toByteArray()), "encoding is not canonical");
         return event;
     }
 
@@ -163,6 +176,10 @@ public final class EventCodec {
         scratch.clear();
         body.writeContent(scratch);
         Sha256.hashInto(contentHash, scratch.getBuffer(), 0, scratch.size());
+        Erasure erasure = body.erasure();
+        if (erasure != null) {
+            requireRule(Arrays.equals(computeRemnant(body), scratch.toByteArray()), "erased content is not a remnant");
+        }
 
         scratch.clear();
         scratch.writeByte(format);
@@ -179,7 +196,21 @@ public final class EventCodec {
         if (stateKey != null) {
             writeIdentifier(stateKey.getBytes(UTF_8));
         }
-        scratch.writeLong(timestamp).writeBytes(contentHash);
+        scratch.writeLong(timestamp);
+        if ((stateKey != null || !body.hasDefaultType()) && coversRemnant(format, body.type(), stateKey != null)) {
+            scratch.writeSizedBytes(computeRemnant(body));
+        }
+        scratch.writeBytes(erasure == null ? contentHash : erasure.contentHash());
+    }
+
+    private static boolean coversRemnant(int format, String type, boolean isState) {
+        return format != Event.LEGACY_FORMAT && Remnants.hasRemnant(type, isState);
+    }
+
+    private byte[] computeRemnant(PackedBody body) {
+        parsedByteCount += body.getContentLength();
+        return Remnants.computeRemnant(
+                body.type(), body.isState(), body.toBody().content());
     }
 
     private void writeParents(EventId[] ids, int[] sortedReferences, int count, EventId previous) {
@@ -208,8 +239,11 @@ public final class EventCodec {
         requireRule(body.getContentLength() <= EventBody.MAX_CONTENT_BYTES, "content exceeds 65536 bytes");
         if (body.isMerge()) {
             requireRule(
-                    body.type().isEmpty() && !body.isState() && body.getContentLength() == 0,
-                    "an event without a sender must have no type, state key or content");
+                    !body.isState()
+                            && (body.type().isEmpty()
+                                    ? body.getContentLength() == 0
+                                    : body.type().equals(EventTypes.ERASURE)),
+                    "an event without a sender must have no state key, and be an erasure event or have no type or content");
         } else {
             requireRule(!body.type().isEmpty(), "type is empty");
         }

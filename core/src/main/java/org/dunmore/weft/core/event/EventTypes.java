@@ -10,6 +10,7 @@ public final class EventTypes {
     public static final String HISTORY_VISIBILITY = "m.room.history_visibility";
     public static final String REDACTION = "m.room.redaction";
     public static final String MESSAGE = "m.room.message";
+    public static final String ERASURE = "org.dunmore.weft.erasure";
     public static final String SEAL = "org.dunmore.weft.seal";
 
     private EventTypes() {}

@@ -15,19 +15,27 @@ public record PackedBody(
         ContentForm form,
         byte[] buffer,
         int textOffset,
-        int textLength) {
+        int textLength,
+        @Nullable Erasure erasure) {
     public static PackedBody fromBody(EventBody body) {
         byte[] content = body.content();
         ContentForm form = ContentForm.findShortest(content);
         int textLength = content.length - form.prefix.length - form.suffix.length;
         return new PackedBody(
-                new Sender(body.sender()), body.type(), body.stateKey(), form, content, form.prefix.length, textLength);
+                new Sender(body.sender()),
+                body.type(),
+                body.stateKey(),
+                form,
+                content,
+                form.prefix.length,
+                textLength,
+                body.erasure());
     }
 
     public EventBody toBody() {
         ByteWriter content = new ByteWriter(getContentLength());
         writeContent(content);
-        return new EventBody(sender.userId(), type, stateKey, content.getBuffer());
+        return new EventBody(sender.userId(), type, stateKey, content.getBuffer(), erasure);
     }
 
     public boolean isMerge() {

@@ -2,6 +2,8 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -112,6 +114,47 @@ final class EventLog {
         }
     }
 
+    /** Replaces the content in the row at {@code position} with that of {@code erasedBody}. */
+    void eraseRow(int position, PackedBody erasedBody) {
+        int rowIndex = position & (Segment.ROW_COUNT - 1);
+        int startPosition = position - rowIndex;
+        ByteWriter row = caches.rowWriter().encodeErasedRow(getEvent(position), erasedBody);
+        texts.replaceLongText(position, erasedBody);
+        caches.rows().remove(roomNumber, position);
+        if (position >= length - tail.rowCount) {
+            tail = tail.copyWithRow(rowIndex, row);
+            flushWholeTail();
+        } else {
+            Segment cached = caches.segments().findSegment(roomNumber, startPosition);
+            Segment segment = cached != null ? cached : loadSegment(startPosition);
+            caches.segments().removeSegment(roomNumber, startPosition);
+            storeSegment(startPosition, segment.copyWithRow(rowIndex, row), COMPRESSION);
+        }
+    }
+
+    /** Deletes the stored rows of the tail that a full segment or an erasure has superseded. */
+    void deleteSupersededRows() {
+        List<byte[]> keys = new ArrayList<>();
+        store.scanPrefix(Table.TAIL_ROWS.createKey(roomNumber), (key, _) -> keys.add(key));
+        keys.forEach(store::delete);
+        flushWholeTail();
+    }
+
+    /** A start ignores the later values of the tail, because their rows do not continue this one's. */
+    private void flushWholeTail() {
+        flushedLength = length - tail.rowCount;
+        flushedTailBytes = 0;
+        flushTail();
+    }
+
+    private void storeSegment(int startPosition, Segment segment, Compression compression) {
+        ByteWriter value = caches.blockBuffer();
+        value.clear();
+        compression.writeBlock(segment.data.getBuffer(), 0, segment.data.size(), value);
+        store.put(Table.SEGMENTS.createKey(roomNumber, startPosition), value.toByteArray());
+        caches.segments().addSealed(roomNumber, startPosition, segment);
+    }
+
     private void flushTail() {
         int byteCount = tail.data.size() - flushedTailBytes;
         ByteWriter value = new ByteWriter(byteCount + 10).writeVarint(flushedLength);
@@ -122,11 +165,7 @@ final class EventLog {
     }
 
     private void sealTail(Compression compression, boolean endOfAppend) {
-        ByteWriter value = caches.blockBuffer();
-        value.clear();
-        compression.writeBlock(tail.data.getBuffer(), 0, tail.data.size(), value);
-        store.put(Table.SEGMENTS.createKey(roomNumber, length - Segment.ROW_COUNT), value.toByteArray());
-        caches.segments().addSealed(roomNumber, length - Segment.ROW_COUNT, tail);
+        storeSegment(length - Segment.ROW_COUNT, tail, compression);
         tail = new Segment(endOfAppend ? INITIAL_TAIL_BYTES : tail.data.size() + tail.data.size() / 8);
         flushedLength = length;
         flushedTailBytes = 0;

@@ -86,6 +86,10 @@ public final class LogRange {
         return endPosition - startPosition;
     }
 
+    public boolean containsPosition(int position) {
+        return position >= startPosition && position < endPosition;
+    }
+
     public int getRetainedBytes() {
         return 40 + Integer.BYTES * runs.length;
     }

@@ -19,6 +19,7 @@ final class PackEvents {
     static final int SIGNATURE_COST = 45;
     private static final int EVENT_COST = 3;
     private static final int WEIGHT_PER_COST = 512;
+    private static final int PARSED_BYTES_PER_COST = 64;
     private static final int STORED_LOOKUP_COST = 100;
 
     private static final int MAX_STORED_LOOKUPS_PER_CALL = 256;
@@ -134,9 +135,11 @@ final class PackEvents {
     boolean hashEvents(int maxCount) {
         int count = Math.min(maxCount, entries.length - hashedCount);
         cost += (long) EVENT_COST * count;
+        codec.takeParsedByteCount();
         for (int endIndex = hashedCount + count; hashedCount < endIndex; hashedCount++) {
             hashEntry(hashedCount);
         }
+        cost += codec.takeParsedByteCount() / PARSED_BYTES_PER_COST;
         return hashedCount == entries.length;
     }
 

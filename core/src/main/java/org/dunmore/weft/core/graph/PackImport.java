@@ -12,9 +12,12 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.TrustRoot;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.event.Remnants;
 import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,8 @@ public final class PackImport {
     private static final int UNKNOWN_FRONTIER = -1;
 
     private final Room room;
+    private final RoomRegistry registry;
+    private final TrustRoot trustRoot;
     private final PackEvents events;
     private final PackCertificates certificates;
     private final PackVerifier verifier;
@@ -48,11 +53,14 @@ public final class PackImport {
     private Pack.@Nullable TextBlock textBlock;
 
     private int authorizedCount;
+    private long proofWorkCount;
     private boolean aborted;
     private int forkTipCount;
 
     public PackImport(RoomRegistry registry, Room room, Pack pack, TrustRoot trustRoot) {
         this.room = room;
+        this.registry = registry;
+        this.trustRoot = trustRoot;
         events = new PackEvents(room, registry.codec, pack);
         certificates = new PackCertificates(room.getChains(), pack.certificates(), trustRoot);
         verifier = new PackVerifier(room, events, certificates);
@@ -91,14 +99,14 @@ public final class PackImport {
     }
 
     /**
-     * Authorizes new events until state resolution has cost {@code workBudget}, and returns whether all are done. From the
+     * Authorizes new events until state resolution and erasure proofs have cost {@code workBudget}, and returns whether all are done. From the
      * first call until {@link #commitEvents} or {@link #abortImport}, nothing else may be appended to the room.
      */
     public boolean authorizeEvents(long workBudget) {
-        long startWorkCount = room.getWorkCount();
+        long startWorkCount = getWorkCount();
         room.setPendingImport(this);
         try {
-            while (authorizedCount < events.entries.length && room.getWorkCount() - startWorkCount < workBudget) {
+            while (authorizedCount < events.entries.length && getWorkCount() - startWorkCount < workBudget) {
                 if (events.isNew(events.externalCount + authorizedCount)) {
                     rows.add(authorizeEntry(authorizedCount));
                 }
@@ -108,7 +116,7 @@ public final class PackImport {
             abortImport();
             throw e;
         } finally {
-            events.cost += room.getWorkCount() - startWorkCount;
+            events.cost += getWorkCount() - startWorkCount;
         }
         return authorizedCount == events.entries.length;
     }
@@ -183,12 +191,41 @@ public final class PackImport {
         return takenCost;
     }
 
+    private long getWorkCount() {
+        return room.getWorkCount() + proofWorkCount;
+    }
+
+    private void checkErasure(int index, @Nullable ErasureProof proof) {
+        Pack.Entry entry = events.entries[index];
+        EventBody body = entry.packedBody().toBody();
+        EventId id = events.ids[events.externalCount + index];
+        boolean verifiable = Remnants.isVerifiable(entry.format(), body.type(), body.isState());
+        if (entry.references().length == 0 || body.isMerge()) {
+            throw new MalformedDataException("create or merge event " + id + " is erased");
+        }
+        if (proof == null) {
+            if (!registry.getErasureCodes().isAccepted(ErasureCodes.createCode(id, verifiable, body.content()))) {
+                throw new MalformedDataException(
+                        "event " + id
+                                + " is erased without its origin's proof; if the sender's operator erased it, pass their code to \"weft erase --accept\"");
+            }
+            return;
+        }
+        proofWorkCount += PackEvents.SIGNATURE_COST * (proof.certificate().length == 0 ? 1L : 3L);
+        if (!verifiable || !proof.isValidFor(id, requireNonNull(events.authors[index].origin.certificate), trustRoot)) {
+            throw new MalformedDataException("invalid erasure proof on " + id);
+        }
+    }
+
     private NewRow authorizeEntry(int index) {
         Pack.Entry entry = events.entries[index];
         PackEvents.Author author = events.authors[index];
         PackedBody body = entry.packedBody();
         int reference = events.externalCount + index;
         int position = room.getLength() + rows.size();
+        if (body.erasure() != null) {
+            checkErasure(index, body.erasure().proof());
+        }
         int frontierBefore = mergeParentFrontiers(entry.references());
         int frontierAfter = frontierBefore;
         if (author.senderKey == null) {

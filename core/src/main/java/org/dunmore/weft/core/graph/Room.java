@@ -2,12 +2,15 @@ package org.dunmore.weft.core.graph;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateGraph;
@@ -31,6 +34,7 @@ public final class Room {
     private final StateGraph stateGraph;
     private final RoomServers servers = new RoomServers(this);
     private @Nullable PackImport pendingImport;
+    private IntConsumer packInvalidator = _ -> {};
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
     Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
@@ -93,6 +97,31 @@ public final class Room {
     /** Returns the end of the pack that was imported at {@code startPosition}: see {@link PackImport#getStoredSuffixLength}. */
     public byte[] getTextBlock(int startPosition) {
         return log.texts.getEncodedBlock(startPosition);
+    }
+
+    /**
+     * Replaces the content of an {@linkplain StoredEvent#isErasable() erasable} event with its remnant, or adds a proof to
+     * an erased one. From then on no read returns the content; {@link ErasureScrubber} removes its other copies.
+     *
+     * @param proof a verified proof, or null on the operator's order
+     */
+    public void eraseContent(int position, @Nullable ErasureProof proof) {
+        EventBody formerBody = getEvent(position).getBody();
+        log.eraseRow(position, PackedBody.fromBody(formerBody.eraseContent(proof)));
+        packInvalidator.accept(position);
+        if (formerBody.erasure() == null) {
+            store.put(Table.UNSCRUBBED_ERASURES.createKey(number, position), new byte[0]);
+            registry.notifyErased(this, position, formerBody);
+        }
+    }
+
+    /** Sets the callback that must drop every encoded pack which holds the position of an event that was just erased. */
+    public void setPackInvalidator(IntConsumer invalidator) {
+        packInvalidator = invalidator;
+    }
+
+    EventLog getLog() {
+        return log;
     }
 
     TextStore getTexts() {

@@ -13,8 +13,12 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.Erasure;
+import org.dunmore.weft.core.event.ErasureEvents;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventCodec;
@@ -43,6 +47,8 @@ public final class RoomRegistry {
     private final Int2ObjectMap<Room> roomsByNumber = new Int2ObjectOpenHashMap<>();
     private final List<Consumer<Room>> appendListeners = new ArrayList<>();
     private final Map<String, BiConsumer<Room, StoredEvent>> typeListeners = new HashMap<>();
+    private final List<ErasureListener> erasureListeners = new ArrayList<>();
+    private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private int nextRoomNumber;
 
     /** Loads the rooms in {@code store}. {@code wallClock} gives the timestamps of this server's events. */
@@ -97,6 +103,19 @@ public final class RoomRegistry {
     /** Registers a callback for each new accepted event of {@code type}, which runs before the append listeners. */
     public void addTypeListener(String type, BiConsumer<Room, StoredEvent> listener) {
         typeListeners.merge(type, listener, BiConsumer::andThen);
+    }
+
+    public void addErasureListener(ErasureListener listener) {
+        erasureListeners.add(listener);
+    }
+
+    /** Sets the callback for the position of each new event that arrived erased, with a proof. */
+    public void setImportedProofListener(ObjIntConsumer<Room> listener) {
+        importedProofListener = listener;
+    }
+
+    public ErasureCodes getErasureCodes() {
+        return new ErasureCodes(store);
     }
 
     /**
@@ -160,6 +179,15 @@ public final class RoomRegistry {
         }
     }
 
+    /** Appends an erasure event with at most {@link ErasureEvents#MAX_PROOFS} proofs. Requires {@link #canMerge}. */
+    public void authorErasure(Room room, Map<EventId, ErasureProof> proofsByTarget) {
+        room.abortPendingImport();
+        while (hasTooManyTips(room)) {
+            authorMerge(room);
+        }
+        authorWithoutSender(room, ErasureEvents.createBody(proofsByTarget));
+    }
+
     public @Nullable Origin findOwnOrigin(Room room) {
         return room.getChains().findOrigin(identity.certificate().key());
     }
@@ -181,20 +209,33 @@ public final class RoomRegistry {
             if (listener != null && row.accepted()) {
                 listener.accept(room, room.getEvent(position));
             }
+            Erasure erasure = row.entry().packedBody().erasure();
+            if (erasure != null && erasure.proof() != null) {
+                importedProofListener.accept(room, position);
+            }
             position++;
         }
         appendListeners.forEach(listener -> listener.accept(room));
     }
 
-    private boolean canMerge(Room room) {
+    void notifyErased(Room room, int position, EventBody formerBody) {
+        erasureListeners.forEach(listener -> listener.onErased(room, position, formerBody));
+    }
+
+    /** Returns whether this server may write an event without a sender: it has a chain, or may start one. */
+    public boolean canMerge(Room room) {
         return findOwnOrigin(room) != null
                 || RoomServers.hasJoinedUser(
                         room.getState(room.mergeFrontiersAfter(selectParents(room))), getServerName());
     }
 
     private void authorMerge(Room room) {
+        authorWithoutSender(room, EventBody.MERGE);
+    }
+
+    private void authorWithoutSender(Room room, EventBody body) {
         int[] parentPositions = selectParents(room);
-        Event event = createOwnEvent(room, parentPositions, EventBody.MERGE);
+        Event event = createOwnEvent(room, parentPositions, body);
         appendOwnEvent(room, event, parentPositions, room.mergeFrontiersAfter(parentPositions));
     }
 

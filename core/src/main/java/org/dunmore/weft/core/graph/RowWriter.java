@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.Erasure;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.PackedBody;
 
@@ -72,13 +73,38 @@ final class RowWriter {
         if (stateKey != null) {
             row.writeString(stateKey);
         }
-        int formatFlag = entry.format() == Event.CURRENT_FORMAT ? StoredEvent.CURRENT_FORMAT : 0;
-        row.writeByte(body.form().getNumber() | formatFlag).writeVarint(body.textLength());
+        writeContentHeader(entry.format(), body);
         if (textInBlock) {
             row.writeVarint(newRow.blockPosition()).writeVarint(body.textOffset());
         } else if (!longText) {
             body.writeText(row);
         }
         return row;
+    }
+
+    /** Like {@link #encodeRow}, for the row of {@code event} with the content of {@code erasedBody}. */
+    ByteWriter encodeErasedRow(StoredEvent event, PackedBody erasedBody) {
+        boolean longText = erasedBody.textLength() > TextStore.MAX_SHORT_TEXT_BYTES;
+        byte[] fields = event.copyFieldsBeforeContent();
+        row.clear();
+        row.writeByte((fields[0] & ~(StoredEvent.LONG_TEXT | StoredEvent.TEXT_IN_BLOCK))
+                | (longText ? StoredEvent.LONG_TEXT : 0));
+        row.writeBytes(fields, 1, fields.length - 1);
+        writeContentHeader(event.getFormat(), erasedBody);
+        if (!longText) {
+            erasedBody.writeText(row);
+        }
+        return row;
+    }
+
+    private void writeContentHeader(int format, PackedBody body) {
+        Erasure erasure = body.erasure();
+        row.writeByte(body.form().getNumber()
+                | (format == Event.CURRENT_FORMAT ? StoredEvent.CURRENT_FORMAT : 0)
+                | (erasure != null ? StoredEvent.ERASED : 0));
+        if (erasure != null) {
+            erasure.write(row);
+        }
+        row.writeVarint(body.textLength());
     }
 }

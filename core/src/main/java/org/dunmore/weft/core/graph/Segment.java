@@ -27,6 +27,17 @@ final class Segment {
         return Arrays.copyOfRange(data.getBuffer(), rowOffsets[rowIndex], end);
     }
 
+    /** Returns a segment that has {@code row} at {@code rowIndex}. This one stays valid for its readers. */
+    Segment copyWithRow(int rowIndex, ByteWriter row) {
+        Segment copy = new Segment(data.size() + row.size());
+        ByteReader reader = new ByteReader(data.getBuffer(), 0, data.size());
+        for (int index = 0; index < rowCount; index++) {
+            ByteWriter formerRow = ByteWriter.wrap(reader.readBytes(reader.readVarint()));
+            copy.appendRow(index == rowIndex ? row : formerRow);
+        }
+        return copy;
+    }
+
     void appendRow(ByteWriter row) {
         data.writeVarint(row.size());
         rowOffsets[rowCount++] = data.size();

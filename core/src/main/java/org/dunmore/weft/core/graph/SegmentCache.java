@@ -38,6 +38,12 @@ final class SegmentCache {
         recent.put(roomNumber, startPosition, segment);
     }
 
+    void removeSegment(int roomNumber, int startPosition) {
+        recent.remove(roomNumber, startPosition);
+        reloaded.remove(roomNumber, startPosition);
+        lastFound = null;
+    }
+
     void addLoaded(int roomNumber, int startPosition, Segment segment) {
         (lastLoads.get(roomNumber, startPosition) == null ? recent : reloaded).put(roomNumber, startPosition, segment);
         lastLoads.put(roomNumber, startPosition, true);

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.graph;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,15 @@ public final class SizedCache<V> {
         V removed = values.remove(toKey(roomNumber, position));
         totalBytes -= removed == null ? 0 : sizeFunction.applyAsInt(removed);
         return removed;
+    }
+
+    /** Removes the values of {@code roomNumber} that match {@code filter}. Visits every key of the cache. */
+    public void removeIf(int roomNumber, Predicate<V> filter) {
+        for (long key : values.keySet().toLongArray()) {
+            if (key >>> 32 == roomNumber && filter.test(values.get(key))) {
+                remove(roomNumber, (int) key);
+            }
+        }
     }
 
     private static long toKey(int roomNumber, int position) {

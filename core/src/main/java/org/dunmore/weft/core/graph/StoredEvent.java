@@ -1,13 +1,17 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.ContentForm;
+import org.dunmore.weft.core.event.Erasure;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.event.Remnants;
 import org.dunmore.weft.core.event.Sender;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,9 @@ public final class StoredEvent {
 
     /** A bit of the byte that holds the content form. Without it the event has {@link Event#LEGACY_FORMAT}. */
     static final int CURRENT_FORMAT = 128;
+
+    /** Another bit of that byte. An {@link Erasure} follows the byte, and the text is the remnant. */
+    static final int ERASED = 64;
 
     // Offsets of the fixed-size fields. RowWriter defines the whole layout.
     static final int ID_OFFSET = 1;
@@ -92,7 +99,8 @@ public final class StoredEvent {
         return ByteReader.getLong(data, offset + TIMESTAMP_OFFSET);
     }
 
-    int getOriginIndex() {
+    /** Returns the index of the event's origin in {@link Chains#getOrigins()}. */
+    public int getOriginIndex() {
         return skipToOrigin().readVarint();
     }
 
@@ -115,12 +123,60 @@ public final class StoredEvent {
 
     /** Returns {@link Event#format()}. */
     public int getFormat() {
+        return (skipToContent().readByte() & CURRENT_FORMAT) != 0 ? Event.CURRENT_FORMAT : Event.LEGACY_FORMAT;
+    }
+
+    /** Returns {@link EventBody#erasure()} without decoding the rest. */
+    public @Nullable Erasure getErasure() {
+        ByteReader reader = skipToContent();
+        return (reader.readByte() & ERASED) != 0 ? Erasure.read(reader) : null;
+    }
+
+    /** Returns null unless the content is erased with its origin's proof. */
+    public @Nullable ErasureProof getErasureProof() {
+        Erasure erasure = getErasure();
+        return erasure == null ? null : erasure.proof();
+    }
+
+    /** Returns false for the create event and merge events, whose whole content the rules read. */
+    public boolean isErasable() {
+        return position > 0 && !isMerge();
+    }
+
+    /** See {@link Remnants#isVerifiable}. */
+    public boolean hasVerifiableRemnant() {
+        ByteReader reader = skipToBody();
+        readSender(reader);
+        return Remnants.isVerifiable(getFormat(), readType(reader), isState());
+    }
+
+    byte[] copyFieldsBeforeContent() {
+        return Arrays.copyOfRange(data, offset, skipToContent().getOffset());
+    }
+
+    /** If the text is in the decompressed {@code block}, copies it to the same offset of {@code target}. */
+    void copyBlockText(byte[] block, byte[] target) {
+        if (hasFlag(TEXT_IN_BLOCK) && getErasure() == null) {
+            ByteReader reader = skipToContent();
+            reader.readByte();
+            int textLength = reader.readVarint();
+            reader.readVarint();
+            int blockOffset = reader.readVarint();
+            System.arraycopy(block, blockOffset, target, blockOffset, textLength);
+        }
+    }
+
+    private String readType(ByteReader reader) {
+        return hasFlag(MESSAGE_TYPE) ? EventTypes.MESSAGE : reader.readTrustedString();
+    }
+
+    private ByteReader skipToContent() {
         ByteReader reader = skipToBody();
         int stringCount = (reader.readVarint() == 0 ? 1 : 0) + (hasFlag(MESSAGE_TYPE) ? 0 : 1) + (isState() ? 1 : 0);
         for (; stringCount > 0; stringCount--) {
             reader.skip(reader.readVarint());
         }
-        return (reader.readByte() & CURRENT_FORMAT) != 0 ? Event.CURRENT_FORMAT : Event.LEGACY_FORMAT;
+        return reader;
     }
 
     public EventBody getBody() {
@@ -130,9 +186,11 @@ public final class StoredEvent {
     PackedBody getPackedBody() {
         ByteReader reader = skipToBody();
         Sender sender = new Sender(readSender(reader));
-        String type = hasFlag(MESSAGE_TYPE) ? EventTypes.MESSAGE : reader.readTrustedString();
+        String type = readType(reader);
         String stateKey = isState() ? reader.readTrustedString() : null;
-        ContentForm form = ContentForm.fromNumber(reader.readByte() & ~CURRENT_FORMAT);
+        int contentFlags = reader.readByte();
+        ContentForm form = ContentForm.fromNumber(contentFlags & ~(CURRENT_FORMAT | ERASED));
+        Erasure erasure = (contentFlags & ERASED) != 0 ? Erasure.read(reader) : null;
         int textLength = reader.readVarint();
         byte[] buffer = data;
         int textOffset = reader.getOffset();
@@ -145,7 +203,7 @@ public final class StoredEvent {
             buffer = log.texts.getPage(blockPosition, blockOffset);
             textOffset = TextStore.getPageOffset(blockOffset);
         }
-        return new PackedBody(sender, type, stateKey, form, buffer, textOffset, textLength);
+        return new PackedBody(sender, type, stateKey, form, buffer, textOffset, textLength, erasure);
     }
 
     private String readSender(ByteReader reader) {

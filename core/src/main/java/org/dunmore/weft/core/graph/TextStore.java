@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
@@ -28,6 +29,7 @@ final class TextStore {
     static final int MIN_BLOCK_EVENT_COUNT = 256;
 
     private static final int PAGE_BYTES = 16 << 10;
+    private static final Compression COMPRESSION = new Compression(3, 0);
 
     private final KeyValueStore store;
     private final int roomNumber;
@@ -57,12 +59,49 @@ final class TextStore {
         store.put(Table.LONG_TEXTS.createKey(roomNumber, position), text.getBuffer());
     }
 
+    void replaceLongText(int position, PackedBody body) {
+        if (body.textLength() > MAX_SHORT_TEXT_BYTES) {
+            storeLongText(position, body);
+        } else {
+            store.delete(Table.LONG_TEXTS.createKey(roomNumber, position));
+        }
+    }
+
     byte[] getLongText(int position) {
         return requireNonNull(store.get(Table.LONG_TEXTS.createKey(roomNumber, position)));
     }
 
     void storeBlock(int blockPosition, Pack.TextBlock block) {
         store.put(Table.TEXT_BLOCKS.createKey(roomNumber, blockPosition), block.copyEncoded());
+    }
+
+    /** Returns the position of the last block at or before {@code position}, or -1. It may end before that. */
+    int findBlockBefore(int position) {
+        Integer blockPosition = store.findLast(
+                Table.TEXT_BLOCKS.createKey(roomNumber),
+                Table.TEXT_BLOCKS.createKey(roomNumber, position + 1),
+                (key, _) -> Table.getKeyPart(key, 1));
+        return blockPosition == null ? -1 : blockPosition;
+    }
+
+    /** Returns the position of the first block after {@code position}, or {@link Integer#MAX_VALUE}. */
+    int findBlockAfter(int position) {
+        List<byte[]> keys = store.listKeys(
+                Table.TEXT_BLOCKS.createKey(roomNumber, position + 1), Table.TEXT_BLOCKS.createKey(roomNumber + 1), 1);
+        return keys.isEmpty() ? Integer.MAX_VALUE : Table.getKeyPart(keys.getFirst(), 1);
+    }
+
+    /**
+     * Overwrites with zeros every byte of a block to which none of its {@code events} points. The other texts keep their
+     * offsets. No stored pack may still share the block.
+     */
+    void scrubBlock(int blockPosition, List<StoredEvent> events) {
+        byte[] block = getBlock(blockPosition);
+        byte[] scrubbed = new byte[block.length];
+        events.forEach(event -> event.copyBlockText(block, scrubbed));
+        ByteWriter value = new ByteWriter();
+        COMPRESSION.writeBlock(scrubbed, 0, scrubbed.length, value);
+        store.put(Table.TEXT_BLOCKS.createKey(roomNumber, blockPosition), value.toByteArray());
     }
 
     byte[] getEncodedBlock(int blockPosition) {

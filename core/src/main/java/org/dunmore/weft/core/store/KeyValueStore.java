@@ -37,6 +37,13 @@ public interface KeyValueStore {
         scan(prefix, endKey, visitor);
     }
 
+    /** Returns the first {@code maxCount} keys in the range of {@link #scan}. */
+    default List<byte[]> listKeys(byte[] startKey, byte[] endKey, int maxCount) {
+        List<byte[]> keys = new ArrayList<>();
+        scan(startKey, endKey, (key, _) -> keys.add(key) && keys.size() < maxCount);
+        return keys;
+    }
+
     /** Returns what {@code decoder} makes of the last key and value in the range of {@link #scan}, or null if it is empty. */
     default <T> @Nullable T findLast(byte[] startKey, byte[] endKey, BiFunction<byte[], byte[], T> decoder) {
         List<T> results = new ArrayList<>(1);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.store;
 
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 
 /** The key spaces of a {@link KeyValueStore}. A key starts with its table's prefix byte, which never changes. */
@@ -7,6 +8,8 @@ public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01),
     DATA_OWNER(0x02),
+    EARLIER_REDACTIONS_QUEUED(0x0E),
+    PURGE_SCHEDULE(0x0F),
     DATA_LOSS(0x03),
     DATA_LOCATION(0x04),
 
@@ -22,6 +25,11 @@ public enum Table {
     PACKS(0x18),
     PACK_RANGES(0x19),
     TEXT_BLOCKS(0x1A),
+    UNCONFIRMED_REDACTIONS(0x1B),
+    UNAPPLIED_ERASURES(0x1C),
+    UNPUBLISHED_PROOFS(0x1D),
+    UNSCRUBBED_ERASURES(0x1E),
+    ERASURE_CODES(0x1F),
 
     // State: 0x20-0x2F
     STATE_EVENTS(0x20),
@@ -38,6 +46,7 @@ public enum Table {
     ORDER_LOCATIONS(0x37),
     BOOTS(0x38),
     BOOT_LENGTHS(0x39),
+    RETRACTED_ERASURES(0x3F),
 
     // Federation: 0x40-0x4F
     DESCRIPTORS(0x40),
@@ -69,6 +78,11 @@ public enum Table {
 
     Table(int prefix) {
         this.prefix = prefix;
+    }
+
+    /** Returns {@code parts[index]} of a key from {@link #createKey}. */
+    public static int getKeyPart(byte[] key, int index) {
+        return ByteReader.getInt(key, 1 + index * Integer.BYTES);
     }
 
     /** Returns a writer that holds this table's prefix, for the caller to append the rest of the key. */

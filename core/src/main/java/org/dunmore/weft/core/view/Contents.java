@@ -1,7 +1,6 @@
 package org.dunmore.weft.core.view;
 
 import java.util.List;
-import java.util.Map;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
@@ -15,24 +14,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Event content as clients see it. */
 public final class Contents {
-    /** The properties that survive a redaction in room versions 11 and 12, and a seal's own. */
-    private static final Map<String, List<String>> KEPT_PROPERTIES = Map.of(
-            EventTypes.MEMBER, List.of("membership", "join_authorised_via_users_server"),
-            EventTypes.JOIN_RULES, List.of("join_rule", "allow"),
-            EventTypes.POWER_LEVELS,
-                    List.of(
-                            "ban",
-                            "events",
-                            "events_default",
-                            "invite",
-                            "kick",
-                            "redact",
-                            "state_default",
-                            "users",
-                            "users_default"),
-            EventTypes.HISTORY_VISIBILITY, List.of("history_visibility"),
-            EventTypes.REDACTION, List.of("redacts"),
-            EventTypes.SEAL, List.of(Seals.SEALED));
+    /** The properties of remnants that a redaction in room versions 11 and 12 removes, or that only servers need. */
+    private static final List<String> SERVER_ONLY_PROPERTIES =
+            List.of("notifications", "third_party_invite", "automatic", "ignored_event");
 
     private Contents() {}
 
@@ -44,10 +28,9 @@ public final class Contents {
 
     /** Returns what a redaction leaves of the content of {@code body}. */
     public static ObjectNode redactContent(EventBody body) {
-        ObjectNode content = parseContent(body);
         return body.type().equals(EventTypes.CREATE) && body.isState()
-                ? content
-                : content.retain(KEPT_PROPERTIES.getOrDefault(body.type(), List.of()));
+                ? parseContent(body)
+                : parseContent(body.eraseContent(null)).remove(SERVER_ONLY_PROPERTIES);
     }
 
     /** For callers without a {@link RoomView}. Returns the body, redacted if any redaction names it, in effect or not. */

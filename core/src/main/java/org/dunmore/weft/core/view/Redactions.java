@@ -22,7 +22,7 @@ import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /** The redactions of one room by target, and the rule for which of them take effect (docs/history.md). */
-final class Redactions {
+public final class Redactions {
 
     private static final int NO_EVENT = -1;
     private static final Comparator<StoredEvent> PRECEDENCE =
@@ -36,7 +36,7 @@ final class Redactions {
     private final TargetFilter targets = new TargetFilter();
 
     /** Whether a redaction takes effect. */
-    enum Effect {
+    public enum Effect {
         APPLIED,
         /** It does not, but a change of the current state could make it. */
         SUPPRESSED,
@@ -109,14 +109,13 @@ final class Redactions {
     }
 
     /** Returns the stored event that {@code redaction} names, or null. */
-    @Nullable
-    StoredEvent findTarget(StoredEvent redaction) {
+    public @Nullable StoredEvent findTarget(StoredEvent redaction) {
         EventId targetId = Contents.findRedactedId(redaction.getBody());
         int position = targetId == null ? NO_EVENT : room.findPosition(targetId);
         return position < 0 ? null : room.getEvent(position);
     }
 
-    Effect computeEffect(StoredEvent redaction, @Nullable StoredEvent target) {
+    public Effect computeEffect(StoredEvent redaction, @Nullable StoredEvent target) {
         if (target == null || !target.isAccepted() || target.isMerge()) {
             return Effect.INVALID;
         }

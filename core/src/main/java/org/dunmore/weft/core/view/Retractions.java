@@ -45,7 +45,7 @@ public final class Retractions {
 
     private boolean reviewScheduled;
 
-    /** An entry of the list. The cause is a seal or a redaction. */
+    /** An entry of the list. The cause is a seal, a redaction, or the target itself if it is erased. */
     public record Retraction(int targetPosition, int causePosition) {}
 
     private record Sweep(int nextPosition, int endPosition) {}
@@ -111,6 +111,15 @@ public final class Retractions {
         byte[] key = Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber(), position);
         if (store.get(key) == null) {
             store.put(key, new byte[0]);
+        }
+    }
+
+    /** Lists the erased event at {@code position}, once, because no redaction that clients receive names it. */
+    void addErasedEvent(int position) {
+        byte[] key = Table.RETRACTED_ERASURES.createKey(room.getNumber(), position);
+        if (store.get(key) == null) {
+            store.put(key, new byte[0]);
+            appendRetraction(position, position);
         }
     }
 

@@ -29,7 +29,7 @@ public final class RoomView {
     private RoomState state = RoomState.EMPTY;
     private int frontier = StateGraph.EMPTY_FRONTIER;
 
-    /** Changes with each new redaction and each change of a seal. */
+    /** Changes with each new redaction, each erasure and each change of a seal. */
     private int ruleVersion;
 
     private boolean restricted;
@@ -55,9 +55,20 @@ public final class RoomView {
         return order;
     }
 
+    /** Returns the redactions, whose effects are valid until the room's next event. */
+    public Redactions getRedactions() {
+        updateState();
+        return redactions;
+    }
+
     public Retractions getRetractions() {
         updateState();
         return retractions;
+    }
+
+    /** Returns whether {@code event} is the event at {@code descendantPosition} or one of its ancestors. */
+    public boolean isInPast(StoredEvent event, int descendantPosition) {
+        return ancestry.isInPast(room, event, descendantPosition);
     }
 
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
@@ -75,9 +86,13 @@ public final class RoomView {
         EventBody body = event.getBody();
         if (body.type().equals(EventTypes.REDACTION)) {
             dependencies.hasRedaction = true;
-            Redactions.Effect effect = redactions.computeEffect(event, redactions.findTarget(event));
+            StoredEvent target = redactions.findTarget(event);
+            Redactions.Effect effect = redactions.computeEffect(event, target);
             if (effect == Redactions.Effect.SUPPRESSED) {
                 retractions.addSuppressedRedaction(position);
+                if (requireNonNull(target).getErasure() != null) {
+                    retractions.addErasedEvent(target.getPosition());
+                }
             }
             if (effect != Redactions.Effect.APPLIED) {
                 return null;
@@ -97,7 +112,8 @@ public final class RoomView {
     public ShownEvent showContent(int position, ViewDependencies dependencies) {
         updateState();
         StoredEvent event = room.getEvent(position);
-        return new ShownEvent(event, event.getBody(), findRedaction(event, dependencies), false);
+        EventBody body = event.getBody();
+        return new ShownEvent(event, body, findRedaction(event, body, dependencies), false);
     }
 
     /** Returns whether timelines show the event at {@code position} with its content. */
@@ -142,6 +158,15 @@ public final class RoomView {
         ruleVersion++;
     }
 
+    void handleErased(int position) {
+        ruleVersion++;
+        updateState();
+        StoredEvent event = room.getEvent(position);
+        if (event.isAccepted() && redactions.findRedaction(event, _ -> {}) == null) {
+            retractions.addErasedEvent(position);
+        }
+    }
+
     void markRestricted() {
         restricted = true;
     }
@@ -152,14 +177,16 @@ public final class RoomView {
         return new ShownEvent(
                 event,
                 body,
-                findRedaction(event, dependencies),
+                findRedaction(event, body, dependencies),
                 banPosition >= 0 && !ancestry.isInPast(room, event, banPosition));
     }
 
-    private @Nullable StoredEvent findRedaction(StoredEvent event, ViewDependencies dependencies) {
+    private @Nullable StoredEvent findRedaction(StoredEvent event, EventBody body, ViewDependencies dependencies) {
         boolean isTargeted = redactions.isTargeted(event);
         dependencies.hasRedaction |= isTargeted;
-        return isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
+        StoredEvent redaction =
+                isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
+        return redaction == null && body.erasure() != null ? event : redaction;
     }
 
     private int findBanPosition(String userId) {

@@ -20,6 +20,7 @@ public final class ViewRegistry {
         orderTables = new HistoryOrder.Tables(store);
         rooms.addTypeListener(
                 EventTypes.REDACTION, (room, event) -> getView(room).addRedaction(event));
+        rooms.addErasureListener((room, position, _) -> getView(room).handleErased(position));
         rooms.addTypeListener(EventTypes.HISTORY_VISIBILITY, (room, event) -> {
             if (HistoryVisibility.fromBody(event.getBody()).isRestricted()) {
                 store.put(Table.RESTRICTED_ROOMS.createKey(room.getNumber()), new byte[0]);

@@ -2,7 +2,6 @@ package org.dunmore.weft.core.event;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
@@ -39,8 +38,8 @@ class EventCodecTest {
     }
 
     @Test
-    void refusesOtherContent() {
-        assertThatThrownBy(() -> codec.decode(codec.encode(event), new byte[1])).hasMessageContaining("content hash");
+    void decodesWithoutContent() {
+        assertThat(codec.decode(codec.encode(event)).id()).isEqualTo(event.id());
     }
 
     @Test
@@ -57,7 +56,7 @@ class EventCodecTest {
     @FuzzTest(maxDuration = "1m")
     void decodeIsCanonical(byte[] encoded) {
         try {
-            assertThat(codec.decode(encoded, CONTENT).id().toBytes()).isEqualTo(Sha256.hash(encoded));
+            assertThat(codec.decode(encoded).id().toBytes()).isEqualTo(Sha256.hash(encoded));
         } catch (MalformedDataException refusal) {
             assertThat(refusal).message().isNotEmpty();
         }

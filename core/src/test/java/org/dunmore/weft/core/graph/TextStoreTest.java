@@ -93,7 +93,8 @@ class TextStoreTest {
                     body.form(),
                     texts.getBuffer(),
                     texts.size(),
-                    body.textLength());
+                    body.textLength(),
+                    body.erasure());
             body.writeText(texts);
             entries.add(new Pack.Entry(
                     entry.format(),

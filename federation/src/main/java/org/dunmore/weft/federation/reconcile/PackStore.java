@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
@@ -39,11 +40,16 @@ final class PackStore {
     /** The delay before each of the two steps of a build, which lets waiting requests run between them. */
     private static final long BUILD_DELAY_MILLIS = 10;
 
+    /** The delay before each pack that an erasure dropped is built again, so that a series of erasures builds it once. */
+    private static final long REBUILD_DELAY_MILLIS = 2000;
+
     private final KeyValueStore store;
     private final Room room;
     private final SizedCache<EncodedPack> cache;
     private final IntSupplier buildLimit;
     private final Alarm buildAlarm;
+    private final Alarm rebuildAlarm;
+    private final ArrayDeque<LogRange> droppedRanges = new ArrayDeque<>();
     private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
     private PackBuilder.@Nullable Result unencodedPack;
     private int storedEndPosition;
@@ -55,6 +61,7 @@ final class PackStore {
         this.buildLimit = buildLimit;
         store = context.store();
         buildAlarm = new Alarm(context.scheduler(), this::runBuildStep);
+        rebuildAlarm = new Alarm(context.scheduler(), this::rebuildDroppedPack);
         LogRange lastRange = store.findLast(
                 createRangeKey(0),
                 createRangeKey(room.getLength()),
@@ -63,6 +70,7 @@ final class PackStore {
         if (room.getLength() - storedEndPosition > MAX_LOADED_BACKLOG) {
             storedEndPosition = room.getLength();
         }
+        room.setPackInvalidator(this::dropPacksOf);
     }
 
     /** Returns the stored pack that starts at {@code startPosition}. Its bytes are loaded on demand. */
@@ -137,9 +145,7 @@ final class PackStore {
         PackBuilder.Result result = unencodedPack;
         unencodedPack = null;
         if (result != null) {
-            LogRange range = LogRange.scanRows(room, result.events().getFirst().getPosition(), result.endPosition());
-            byte[] bytes = PackCodec.encode(requireNonNull(result.pack()));
-            storePack(new EncodedPack(range, true, bytes), bytes);
+            storeBuiltPack(result);
         } else if (hasUnstoredEvents()) {
             unencodedPack = PackBuilder.buildPack(
                     room,
@@ -150,6 +156,42 @@ final class PackStore {
                     _ -> false);
         }
         scheduleBuild();
+    }
+
+    private void storeBuiltPack(PackBuilder.Result result) {
+        LogRange range = LogRange.scanRows(room, result.events().getFirst().getPosition(), result.endPosition());
+        byte[] bytes = PackCodec.encode(requireNonNull(result.pack()));
+        storePack(new EncodedPack(range, true, bytes), bytes);
+    }
+
+    /** Drops every pack that has the former content of the event at {@code position}. */
+    private void dropPacksOf(int position) {
+        if (unencodedPack != null
+                && position >= unencodedPack.events().getFirst().getPosition()
+                && position < unencodedPack.endPosition()) {
+            unencodedPack = null;
+        }
+        cache.removeIf(room.getNumber(), pack -> pack.range().containsPosition(position));
+        LogRange stored = store.findLast(
+                createRangeKey(0), createRangeKey(position + 1), (_, value) -> LogRange.read(new ByteReader(value)));
+        if (stored != null && stored.containsPosition(position)) {
+            store.delete(createRangeKey(stored.getStartPosition()));
+            store.delete(Table.PACKS.createKey(room.getNumber(), stored.getStartPosition()));
+            droppedRanges.add(stored);
+            rebuildAlarm.wakeAfter(REBUILD_DELAY_MILLIS);
+        }
+    }
+
+    /** A range that a restart leaves without a stored pack is encoded on demand. */
+    private void rebuildDroppedPack() {
+        if (droppedRanges.element().getEndPosition() <= buildLimit.getAsInt()) {
+            LogRange range = droppedRanges.remove();
+            storeBuiltPack(PackBuilder.buildPack(
+                    room, range.getStartPosition(), range.getEndPosition(), range.getEventCount(), _ -> false));
+        }
+        if (!droppedRanges.isEmpty()) {
+            rebuildAlarm.wakeAfter(REBUILD_DELAY_MILLIS);
+        }
     }
 
     private byte[] loadPack(int startPosition, int byteCount) {

@@ -157,7 +157,7 @@ final class PeerComparison {
     /** Starts to fetch a proven room, and returns the cost. Throws {@link MalformedDataException} for a false proof. */
     long handleRoomProof(Connection connection, RoomProof proof) {
         ServerCertificate certificate = context.trustRoot().verifyCertificate(proof.certificate());
-        Event event = new EventCodec().decode(proof.encodedEvent(), proof.content());
+        Event event = new EventCodec().decode(proof.encodedEvent());
         if (!certificate.name().equals(context.getServerName())
                 || !event.origin().equals(certificate.key())
                 || !event.getRoomId().equals(proof.roomId())

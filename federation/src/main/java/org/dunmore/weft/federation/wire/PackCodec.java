@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.wire;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,7 +14,10 @@ import org.dunmore.weft.core.codec.Utf8;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ContentForm;
+import org.dunmore.weft.core.event.Erasure;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -25,14 +29,21 @@ import org.dunmore.weft.core.graph.Pack;
 
 /** The columnar encoding of a {@link Pack} (docs/protocol.md). */
 public final class PackCodec {
+    /**
+     * The space for a content hash and a proof on every event, and for the proofs' certificates. They add no weight, so
+     * that a pack which was valid stays valid after any erasures.
+     */
+    private static final int MAX_ERASURE_BYTES = Pack.MAX_EVENTS * 104 + 64 * ServerCertificate.MAX_BYTES;
+
     /** The limit on an encoded pack, and on the sum of its uncompressed columns. */
-    public static final int MAX_BYTES = Pack.MAX_WEIGHT + 1024;
+    public static final int MAX_BYTES = Pack.MAX_WEIGHT + MAX_ERASURE_BYTES + 1024;
 
     private static final Compression COMPRESSION = new Compression(3, 192);
     private static final Compression DENSE_COMPRESSION = new Compression(7, 192);
 
     // Bits of an entry's flags. The content form is in the two lowest bits.
     private static final int FORM_MASK = 3;
+    private static final int ERASED_FORM = 3;
     private static final int HAS_TYPE = 4;
     private static final int HAS_STATE_KEY = 8;
     private static final int HAS_SIGNATURE = 16;
@@ -110,6 +121,7 @@ public final class PackCodec {
         private final Map<ServerKey, OriginState> origins = new HashMap<>();
         private final Map<String, Author> latestAuthors = new HashMap<>();
         private final int[] distances = new int[Event.MAX_PARENTS + 1];
+        private final List<ByteBuffer> proofCertificates = new ArrayList<>();
         private int authorCount;
         private long lastTimestamp;
 
@@ -154,9 +166,30 @@ public final class PackCodec {
                 flags |= HAS_SIGNATURE;
                 columns[BINARY].writeBytes(signature);
             }
+            if (body.erasure() != null) {
+                flags |= ERASED_FORM;
+                encodeErasure(body.erasure());
+            }
             columns[FLAGS].writeByte(flags | (entry.format() == Event.CURRENT_FORMAT ? CURRENT_FORMAT : 0));
             columns[TIMESTAMPS].writeSignedVarint(entry.timestamp() - lastTimestamp);
             lastTimestamp = entry.timestamp();
+        }
+
+        private void encodeErasure(Erasure erasure) {
+            ByteWriter binary = columns[BINARY].writeBytes(erasure.contentHash());
+            ErasureProof proof = erasure.proof();
+            if (proof == null) {
+                binary.writeVarint(0);
+                return;
+            }
+            int certificateIndex = proofCertificates.indexOf(ByteBuffer.wrap(proof.certificate()));
+            if (certificateIndex >= 0) {
+                binary.writeVarint(certificateIndex + 1);
+            } else {
+                proofCertificates.add(ByteBuffer.wrap(proof.certificate()));
+                binary.writeVarint(proofCertificates.size()).writeSizedBytes(proof.certificate());
+            }
+            binary.writeBytes(proof.signature());
         }
 
         private OriginState encodeAuthor(ServerKey key, Sender sender) {
@@ -214,6 +247,7 @@ public final class PackCodec {
         private final Pack.TextBlock textBlock;
         private final List<OriginState> origins = new ArrayList<>();
         private final List<Author> authors = new ArrayList<>();
+        private final List<byte[]> proofCertificates = new ArrayList<>();
         private long lastTimestamp;
 
         Decoder(byte[] bytes) {
@@ -276,13 +310,30 @@ public final class PackCodec {
             String stateKey = (flags & HAS_STATE_KEY) != 0 ? readIdentifier("state key length") : null;
             byte[] signature = (flags & HAS_SIGNATURE) != 0 ? columns[BINARY].readBytes(Ed25519.SIGNATURE_BYTES) : null;
             lastTimestamp += columns[TIMESTAMPS].readSignedVarlong();
-            ContentForm form = ContentForm.fromNumber(flags & FORM_MASK);
+            Erasure erasure = (flags & FORM_MASK) == ERASED_FORM ? decodeErasure() : null;
+            ContentForm form = erasure != null ? ContentForm.VERBATIM : ContentForm.fromNumber(flags & FORM_MASK);
             ByteReader contents = columns[CONTENTS];
             int length = columns[LENGTHS].readVarint(EventBody.MAX_CONTENT_BYTES, "content length");
             PackedBody body = new PackedBody(
-                    author.sender, type, stateKey, form, contents.getBuffer(), contents.skip(length), length);
+                    author.sender, type, stateKey, form, contents.getBuffer(), contents.skip(length), length, erasure);
             int format = (flags & CURRENT_FORMAT) != 0 ? Event.CURRENT_FORMAT : Event.LEGACY_FORMAT;
             return new Pack.Entry(format, origin.key, sequence, references, lastTimestamp, body, signature);
+        }
+
+        private Erasure decodeErasure() {
+            ByteReader binary = columns[BINARY];
+            byte[] contentHash = binary.readBytes(Sha256.BYTES);
+            int signerNumber = binary.readVarint(proofCertificates.size() + 1, "signer number");
+            if (signerNumber > proofCertificates.size()) {
+                proofCertificates.add(binary.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"));
+            }
+            return new Erasure(
+                    contentHash,
+                    signerNumber == 0
+                            ? null
+                            : new ErasureProof(
+                                    binary.readBytes(Ed25519.SIGNATURE_BYTES),
+                                    proofCertificates.get(signerNumber - 1)));
         }
 
         private Author decodeAuthor() {

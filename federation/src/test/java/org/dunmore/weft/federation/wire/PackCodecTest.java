@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,7 +93,14 @@ class PackCodecTest {
         return first.sender().userId().equals(second.sender().userId())
                 && first.type().equals(second.type())
                 && Objects.equals(first.stateKey(), second.stateKey())
-                && Arrays.equals(first.toBody().content(), second.toBody().content());
+                && Arrays.equals(first.toBody().content(), second.toBody().content())
+                && Arrays.equals(encodeErasure(first), encodeErasure(second));
+    }
+
+    private static byte[] encodeErasure(PackedBody body) {
+        ByteWriter writer = new ByteWriter();
+        Optional.ofNullable(body.erasure()).ifPresent(erasure -> erasure.write(writer));
+        return writer.toByteArray();
     }
 
     @FuzzTest(maxDuration = "1m")

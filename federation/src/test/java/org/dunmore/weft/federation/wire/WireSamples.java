@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Pack;
+import org.jspecify.annotations.Nullable;
 
 /** Seeded valid inputs for the decoders, and mutations of them. */
 final class WireSamples {
@@ -58,10 +60,15 @@ final class WireSamples {
                     last != null ? last.sequence() + 1 : 1 + random.nextInt(3),
                     references,
                     random.nextLong(Event.MAX_TIMESTAMP),
-                    body,
+                    random.nextInt(5) == 0 ? body.eraseContent(drawProof(random)) : body,
                     random.nextInt(8) == 0 ? new byte[64] : null));
         }
         return new Pack(externalIds, entries, List.of(new byte[random.nextInt(300)]));
+    }
+
+    private static @Nullable ErasureProof drawProof(Random random) {
+        byte[] signature = Arrays.copyOf(drawId(random).toBytes(), 64);
+        return random.nextInt(4) == 0 ? null : new ErasureProof(signature, new byte[random.nextInt(3)]);
     }
 
     static byte[] mutateBytes(byte[] bytes, Random random) {

@@ -65,6 +65,7 @@ public final class ServerProcess implements TimeSource {
         disk = new SimulatedDisk(store);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         views = new ViewRegistry(disk, node.getRooms());
+        node.startEraser(views::getView);
         initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
         protocol = node;
     }

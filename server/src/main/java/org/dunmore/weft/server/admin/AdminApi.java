@@ -43,7 +43,17 @@ public final class AdminApi {
         api.addAsyncRoute("POST", "/users/reset_password", accounts::resetPassword);
         api.addRoute("POST", "/registration_tokens", accounts::createToken);
         api.addRoute("POST", "/registration_tokens/delete", accounts::deleteToken);
-        api.addAsyncRoute("POST", "/checkpoints", _ -> new CheckpointEndpoint(context).createCheckpoint());
+        DiskPurger purger = new DiskPurger(context);
+        purger.startSchedule();
+        ErasureEndpoints erasures = new ErasureEndpoints(context, rooms, purger);
+        api.addRoute("POST", "/rooms/{roomId}/erase/{eventId}", erasures::eraseEvent);
+        api.addRoute("POST", "/erasure_codes", erasures::acceptCode);
+        api.addAsyncRoute("POST", "/purges", _ -> erasures.purgeDisk());
+
+        api.addAsyncRoute(
+                "POST",
+                "/checkpoints",
+                _ -> purger.scrubStore().thenCompose(_ -> new CheckpointEndpoint(context).createCheckpoint()));
         api.addRoute("POST", "/revocations", request -> addRevocation(request, context.node()));
         ClockMonitor clock = new ClockMonitor(context.server());
         api.addRoute(

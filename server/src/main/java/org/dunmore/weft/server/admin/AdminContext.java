@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.admin;
 
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.client.ClientApi;
@@ -18,4 +19,5 @@ public record AdminContext(
         GroupCommitter committer,
         TransportCounters transport,
         ClientApi clientApi,
-        HttpServer clientServer) {}
+        HttpServer clientServer,
+        Eraser eraser) {}

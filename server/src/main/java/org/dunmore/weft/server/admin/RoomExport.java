@@ -3,6 +3,8 @@ package org.dunmore.weft.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
+import org.dunmore.weft.core.event.Erasure;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.graph.Origin;
@@ -53,8 +55,19 @@ final class RoomExport implements Response.ChunkSource {
         return "{\"event_id\":\"" + stored.getId()
                 + "\",\"encoded\":" + encodeValue(codec.encode(event))
                 + ",\"content\":" + encodeValue(event.body().content())
+                + renderErasure(event.body().erasure())
                 + ",\"signature\":" + encodeValue(stored.getSignature())
                 + ",\"verdict\":\"" + (stored.isAccepted() ? "accepted" : "rejected") + "\"}";
+    }
+
+    private static String renderErasure(@Nullable Erasure erasure) {
+        if (erasure == null) {
+            return "";
+        }
+        ErasureProof proof = erasure.proof();
+        return ",\"erasure\":{\"signature\":" + encodeValue(proof == null ? null : proof.signature())
+                + ",\"certificate\":"
+                + encodeValue(proof == null || proof.certificate().length == 0 ? null : proof.certificate()) + "}";
     }
 
     private static String encodeValue(byte @Nullable [] bytes) {

@@ -40,12 +40,21 @@ record JsonClient(String baseUrl, String token) {
         return sendRequest("POST", path, body);
     }
 
+    /** For a request whose duration grows with the stored data. */
+    JsonNode postWithoutTimeout(String path) {
+        return sendRequest("POST", path, Map.of(), 0);
+    }
+
     JsonNode sendRequest(String method, String path, @Nullable Map<String, ?> body) {
+        return sendRequest(method, path, body, TIMEOUT_MILLIS);
+    }
+
+    private JsonNode sendRequest(String method, String path, @Nullable Map<String, ?> body, int readTimeoutMillis) {
         try {
             HttpURLConnection connection =
                     (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(TIMEOUT_MILLIS);
-            connection.setReadTimeout(TIMEOUT_MILLIS);
+            connection.setReadTimeout(readTimeoutMillis);
             connection.setInstanceFollowRedirects(false);
             connection.setRequestMethod(method);
             connection.setRequestProperty("Authorization", "Bearer " + token);

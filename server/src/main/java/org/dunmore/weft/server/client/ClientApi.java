@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.Devices;
@@ -78,6 +80,10 @@ public final class ClientApi {
 
     private TimelineApi getTimeline() {
         return timeline;
+    }
+
+    public RoomView getView(Room room) {
+        return timeline.getView(room);
     }
 
     public Router getRouter() {

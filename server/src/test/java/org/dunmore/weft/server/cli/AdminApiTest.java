@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
@@ -41,10 +42,9 @@ class AdminApiTest extends FederationFixture {
                 .containsExactly("north", "south");
         Set<EventId> seen = new HashSet<>();
         for (JsonNode line : lines.subList(3, lines.size())) {
-            Event event = new EventCodec()
-                    .decode(
-                            line.get("encoded").binaryValue(),
-                            line.get("content").binaryValue());
+            Event event = new EventCodec().decode(line.get("encoded").binaryValue());
+            assertThat(Sha256.hash(line.get("content").binaryValue()))
+                    .isEqualTo(event.body().erasure().contentHash());
             assertThat(line.get("event_id").asString()).isEqualTo(event.id().toString());
             assertThat(seen.containsAll(List.of(event.parents()))).isTrue();
             assertThat(line.get("signature").isNull()

@@ -75,7 +75,10 @@ final class EventRenderer {
                     .writeRaw(renderContent(room, view.showContent(replaced.getPosition(), dependencies)).json);
         }
         StoredEvent redaction = shown.redaction();
-        if (redaction != null) {
+        if (redaction != null && redaction.getPosition() == event.getPosition()) {
+            output.writeName("redacted_because")
+                    .writeRaw(renderRetraction(event, event).json());
+        } else if (redaction != null) {
             ShownEvent cause = view.showContent(redaction.getPosition(), dependencies);
             beginEvent(
                     redaction.getId(),

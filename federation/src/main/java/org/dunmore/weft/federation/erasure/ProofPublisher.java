@@ -1,0 +1,229 @@
+package org.dunmore.weft.federation.erasure;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.ErasureEvents;
+import org.dunmore.weft.core.event.ErasureProof;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** A stored queue of events, by room and position, for each of which this server may have to publish a proof. */
+final class ProofPublisher {
+    private static final long POLL_MILLIS = 1000;
+
+    /** How long a peer's mere claim of a backlog can postpone a proof. */
+    private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
+
+    /** When a proof may be published. */
+    enum Timing {
+        NOW,
+        /** After the publisher's delay, once the room has caught up, if the policy still asks for it then. */
+        AFTER_DELAY,
+        /** Not in the room's current state. */
+        AFTER_STATE_CHANGE
+    }
+
+    /** Asks for the stored proof of {@code target}, or for this server's signature if it has none. */
+    record Request(StoredEvent target, Timing timing) {}
+
+    /** Decides what an entry of the queue needs. */
+    interface Policy {
+        /** Returns null if {@code entry} will never need a proof. */
+        @Nullable
+        Request evaluateEntry(Room room, StoredEvent entry);
+    }
+
+    private final NodeContext context;
+    private final RoomGateway gateway;
+    private final BackgroundJobs jobs;
+    private final Table table;
+    private final long delayMillis;
+    private final Policy policy;
+    private final Alarm pollAlarm;
+    private final Map<Room, RoomQueue> queues = new LinkedHashMap<>();
+
+    ProofPublisher(
+            NodeContext context,
+            RoomGateway gateway,
+            BackgroundJobs jobs,
+            Table table,
+            long delayMillis,
+            Policy policy) {
+        this.context = context;
+        this.gateway = gateway;
+        this.jobs = jobs;
+        this.table = table;
+        this.delayMillis = delayMillis;
+        this.policy = policy;
+        pollAlarm = new Alarm(context.scheduler(), this::pollQueues);
+        context.store().scanPrefix(table.createKey(), (key, _) -> {
+            wakeQueue(requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))), 0);
+            return true;
+        });
+    }
+
+    void addEntry(Room room, int position) {
+        context.store().put(table.createKey(room.getNumber(), position), new byte[0]);
+        wakeQueue(room, position);
+    }
+
+    void removeEntry(Room room, int position) {
+        context.store().delete(table.createKey(room.getNumber(), position));
+    }
+
+    boolean isQueued(Room room, int position) {
+        return context.store().get(table.createKey(room.getNumber(), position)) != null;
+    }
+
+    /** Returns whether a proof waits for its delay or for permission to send. */
+    boolean isWaiting() {
+        return queues.values().stream()
+                .anyMatch(queue -> queue.delayEndMillis != Scheduler.NEVER || queue.sendPermit != null);
+    }
+
+    private void wakeQueue(Room room, int position) {
+        queues.computeIfAbsent(room, RoomQueue::new).startPassFrom(position);
+        pollAlarm.wakeAfter(POLL_MILLIS);
+    }
+
+    private void pollQueues() {
+        for (RoomQueue queue : queues.values()) {
+            queue.startPassIfDue();
+            pollAlarm.wakeAfter(POLL_MILLIS);
+        }
+    }
+
+    /** The entries of one room. A pass evaluates each; those that must wait stay for a later pass. */
+    private final class RoomQueue implements BackgroundJobs.Job {
+        private static final int NO_PASS = Integer.MAX_VALUE;
+
+        private final Room room;
+        private int nextPosition = NO_PASS;
+        private int evaluatedFrontier;
+        private @Nullable CompletableFuture<Void> sendPermit;
+
+        /** The entries below this position have waited for the delay. */
+        private int dueLength;
+
+        /** The entries below this position will have waited at {@link #delayEndMillis}. */
+        private int delayedLength;
+
+        private long delayEndMillis = Scheduler.NEVER;
+
+        RoomQueue(Room room) {
+            this.room = room;
+            evaluatedFrontier = room.getCurrentFrontier();
+        }
+
+        void startPassFrom(int position) {
+            nextPosition = Math.min(nextPosition, position);
+            jobs.addJob(this);
+        }
+
+        void startPassIfDue() {
+            if (nextPosition != NO_PASS) {
+                return;
+            }
+            if (hasDelayEnded()) {
+                dueLength = delayedLength;
+                delayEndMillis = Scheduler.NEVER;
+            } else if (evaluatedFrontier == room.getCurrentFrontier()) {
+                return;
+            }
+            evaluatedFrontier = room.getCurrentFrontier();
+            startPassFrom(0);
+        }
+
+        @Override
+        public boolean runSlice() {
+            if (!acquireSendPermit()) {
+                return false;
+            }
+            List<byte[]> keys = listKeys(nextPosition, ErasureEvents.MAX_PROOFS);
+            Map<EventId, ErasureProof> proofs = new LinkedHashMap<>();
+            for (byte[] key : keys) {
+                int position = Table.getKeyPart(key, 1);
+                nextPosition = position + 1;
+                Request request = policy.evaluateEntry(room, room.getEvent(position));
+                if (request == null) {
+                    removeEntry(room, position);
+                } else if (request.timing == Timing.AFTER_DELAY && position >= dueLength) {
+                    startDelay();
+                } else if (request.timing != Timing.AFTER_STATE_CHANGE
+                        && context.rooms().canMerge(room)) {
+                    proofs.put(request.target.getId(), obtainProof(request.target));
+                    removeEntry(room, position);
+                }
+            }
+            if (!proofs.isEmpty()) {
+                context.rooms().authorErasure(room, proofs);
+            }
+            if (keys.size() == ErasureEvents.MAX_PROOFS) {
+                return true;
+            }
+            nextPosition = NO_PASS;
+            if (listKeys(0, 1).isEmpty()) {
+                queues.remove(room, this);
+            }
+            return false;
+        }
+
+        /** If this returns false, the job is added again when the room may be written to. */
+        private boolean acquireSendPermit() {
+            if (sendPermit == null) {
+                sendPermit = gateway.prepareSend(room.getId());
+                if (!sendPermit.isDone()) {
+                    var _ = sendPermit.whenComplete((_, _) -> jobs.addJob(this));
+                }
+            }
+            if (sendPermit.isDone()) {
+                sendPermit = null;
+            }
+            return sendPermit == null;
+        }
+
+        private void startDelay() {
+            if (delayEndMillis == Scheduler.NEVER) {
+                delayEndMillis = context.scheduler().getNow() + delayMillis;
+                delayedLength = room.getLength();
+            }
+        }
+
+        private boolean hasDelayEnded() {
+            long overdueMillis = context.scheduler().getNow() - delayEndMillis;
+            return overdueMillis >= 0
+                    && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
+                            || (overdueMillis >= MAX_BACKLOG_WAIT_MILLIS
+                                    && gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE));
+        }
+
+        private ErasureProof obtainProof(StoredEvent target) {
+            ErasureProof stored = target.getErasureProof();
+            return stored != null
+                    ? stored
+                    : ErasureProof.signErasure(
+                            context.identity(),
+                            room.getOrigin(target).getCertificate().key(),
+                            target.getId());
+        }
+
+        private List<byte[]> listKeys(int startPosition, int maxCount) {
+            return context.store()
+                    .listKeys(
+                            table.createKey(room.getNumber(), startPosition),
+                            table.createKey(room.getNumber() + 1),
+                            maxCount);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.ErasureProof;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.ErasureScrubber;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ErasureTest {
+    private static final String SECRET = "patient-4711";
+    private static final int SETTLE_MILLIS = 10_000;
+
+    @Test
+    void ownRedactionErasesEveryStoredCopyAndSparesALaterJoiner() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        fixture.getServer(1).kill();
+        fixture.sendMessages(0, 700);
+        List<EventId> targets = List.of(
+                sendSecret(fixture, 0),
+                sendEvent(fixture, 0, EventTypes.MESSAGE, null, "{\"body\":\"" + SECRET.repeat(300) + "\"}"),
+                sendEvent(fixture, 0, "m.room.topic", "", "{\"topic\":\"" + SECRET + "\"}"),
+                sendEvent(
+                        fixture,
+                        0,
+                        EventTypes.POWER_LEVELS,
+                        "",
+                        "{\"note\":\"" + SECRET + "\",\"events\":{\"" + "x".repeat(3000) + "\":1}}"),
+                sendEvent(
+                        fixture,
+                        0,
+                        EventTypes.MEMBER,
+                        fixture.getUser(0).id(),
+                        "{\"membership\":\"join\",\"displayname\":\"" + SECRET + "\"}"));
+        fixture.sendMessages(0, 4500);
+        fixture.getServer(1).start();
+        fixture.awaitConvergence(0, 1);
+        assertThat(listTablesWithSecret(fixture, 0)).contains(Table.SEGMENTS, Table.LONG_TEXTS, Table.PACKS);
+        assertThat(listTablesWithSecret(fixture, 1)).contains(Table.TEXT_BLOCKS);
+
+        targets.forEach(target -> redactEvent(fixture, 0, target));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+        joinRoom(fixture, 2, 1);
+        for (int index = 0; index < 3; index++) {
+            assertThat(listTablesWithSecret(fixture, index)).isEmpty();
+            fixture.sendMessage(index);
+            fixture.restartServer(index, _ -> {});
+            Room room = fixture.getRoom(index);
+            assertThat(IntStream.range(0, room.getLength()).mapToObj(room::getEvent))
+                    .allMatch(event -> room.rebuildEvent(event).id().equals(event.getId()));
+        }
+        fixture.awaitConvergence(0, 1, 2);
+    }
+
+    @Test
+    void moderatorsRedactionWaitsForTheOriginAndSurvivesItsCrashAndKeyChange() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitEvent(0, target);
+        fixture.splitNetwork(1);
+        EventId redaction = redactEvent(fixture, 0, target);
+        fixture.simulation().runFor(SETTLE_MILLIS);
+        assertThat(isErased(fixture, 0, target)).isFalse();
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(1, redaction);
+        fixture.sendMessage(1);
+        assertThat(isErased(fixture, 1, target)).isFalse();
+        fixture.restartServer(1, SimulatedServer::replaceKey);
+        awaitErasure(fixture, target, 0, 1);
+        joinRoom(fixture, 2, 0);
+    }
+
+    @Test
+    void originConfirmsARedactionThatArrivesWithItsBan() {
+        Fixture fixture = Fixture.createFixture(3);
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitEvent(0, target);
+        redactEvent(fixture, 0, target);
+        fixture.setMembership(0, 1, "ban");
+        awaitErasure(fixture, target, 0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void demotionPreventsErasureOnlyIfTheOriginKnowsIt(boolean originKnowsDemotion) {
+        Fixture fixture = Fixture.createFixture(3);
+        Simulation simulation = fixture.simulation();
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 50)));
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.splitNetwork(originKnowsDemotion ? 2 : 0);
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of()));
+        redactEvent(fixture, 2, target);
+        simulation.runFor(2 * SETTLE_MILLIS);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        fixture.awaitConvergence(0, 1, 2);
+        for (int index = 0; index < 3; index++) {
+            Room room = fixture.getRoom(index);
+            assertThat(isErased(fixture, index, target)).isEqualTo(!originKnowsDemotion);
+            assertThat(fixture.getServer(index).getProcess().getView(room).isShownInFull(room.findPosition(target)))
+                    .isEqualTo(originKnowsDemotion);
+        }
+    }
+
+    @Test
+    void aProofThatOnlyOneServerReceivedReachesAll() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitEvent(0, target);
+        ServerIdentity origin = fixture.getServer(1).getIdentity();
+        eraseLocally(
+                fixture,
+                1,
+                target,
+                ErasureProof.signErasure(origin, origin.certificate().key(), target));
+        fixture.splitNetwork(0);
+        joinRoom(fixture, 2, 1);
+        fixture.getNetwork().healNetwork();
+        awaitErasure(fixture, target, 0, 2);
+        fixture.awaitConvergence(0, 1, 2);
+    }
+
+    @Test
+    void aJoinerGetsWhatAnOperatorErasedFromAnotherMemberOrWithTheCode() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 5), 3);
+        EventId target = sendSecret(fixture, 2);
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.getServer(2).kill();
+        redactEvent(fixture, 0, target);
+        eraseLocally(fixture, 0, target, null);
+        fixture.simulation().awaitResult(fixture.getUser(3).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        assertThat(isErased(fixture, 3, target)).isFalse();
+        fixture.awaitConvergence(0, 1, 3);
+
+        fixture.splitNetwork(0, 4);
+        fixture.getServer(4).getNode().getRooms().getErasureCodes().acceptCode(target.toString());
+        joinRoom(fixture, 4, 0);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1, 3, 4);
+    }
+
+    private static EventId sendEvent(
+            Fixture fixture, int index, String type, @Nullable String stateKey, String content) {
+        SimulatedUser user = fixture.getUser(index);
+        return fixture.simulation()
+                .awaitResult(user.sendEvents(fixture.roomId(), List.of(user.createBody(type, stateKey, content))));
+    }
+
+    private static EventId sendSecret(Fixture fixture, int index) {
+        return sendEvent(
+                fixture, index, EventTypes.MESSAGE, null, "{\"msgtype\":\"m.text\",\"body\":\"" + SECRET + "\"}");
+    }
+
+    private static EventId redactEvent(Fixture fixture, int index, EventId target) {
+        return sendEvent(fixture, index, EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}");
+    }
+
+    /** Fails if the joining server has anything to erase, because it must have received the content then. */
+    private static void joinRoom(Fixture fixture, int index, int sourceIndex) {
+        List<Integer> erasedPositions = new ArrayList<>();
+        fixture.getServer(index)
+                .getNode()
+                .getRooms()
+                .addErasureListener((_, position, _) -> erasedPositions.add(position));
+        fixture.simulation()
+                .awaitResult(fixture.getUser(index).joinRoom(fixture.roomId(), fixture.getServer(sourceIndex)));
+        assertThat(erasedPositions).isEmpty();
+        assertThat(listTablesWithSecret(fixture, index)).isEmpty();
+    }
+
+    private static void eraseLocally(Fixture fixture, int index, EventId target, @Nullable ErasureProof proof) {
+        Room room = fixture.getRoom(index);
+        fixture.getServer(index).getProcess().runTask(() -> room.eraseContent(room.findPosition(target), proof));
+    }
+
+    private static boolean isErased(Fixture fixture, int index, EventId target) {
+        Room room = fixture.getRoom(index);
+        return room.getEvent(room.findPosition(target)).getErasure() != null;
+    }
+
+    private static void awaitErasure(Fixture fixture, EventId target, int... indexes) {
+        fixture.simulation()
+                .runUntil(
+                        () -> IntStream.of(indexes).allMatch(index -> isErased(fixture, index, target)),
+                        Simulation.CONVERGENCE_MILLIS,
+                        () -> target + " is not erased");
+        IntStream.of(indexes)
+                .forEach(index ->
+                        assertThat(listTablesWithSecret(fixture, index)).isEmpty());
+    }
+
+    /** Scrubs the store, as a purge does first, and then searches its decompressed values. */
+    private static List<Table> listTablesWithSecret(Fixture fixture, int index) {
+        ServerProcess process = fixture.getServer(index).getProcess();
+        ErasureScrubber scrubber =
+                new ErasureScrubber(process.disk, process.getNode().getRooms());
+        while (scrubber.scrubSlice()) {
+            process.disk.finishTask();
+        }
+        List<Table> tables = new ArrayList<>();
+        for (Table table : Table.values()) {
+            process.disk.scanPrefix(
+                    table.createKey(),
+                    (_, value) -> !decompressValue(table, value).contains(SECRET) || tables.add(table));
+        }
+        return tables;
+    }
+
+    private static String decompressValue(Table table, byte[] value) {
+        StringBuilder text = new StringBuilder(new String(value, UTF_8));
+        ByteReader reader = new ByteReader(value);
+        if (table == Table.PACKS) {
+            reader.readVarint();
+        }
+        while (Set.of(Table.PACKS, Table.SEGMENTS, Table.TEXT_BLOCKS).contains(table) && reader.getRemaining() > 0) {
+            text.append(new String(Compression.readBlock(reader, Integer.MAX_VALUE), UTF_8));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,119 @@
+package org.dunmore.weft.server.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.graph.ErasureScrubber;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes erased content from the data directory, about once a day and on demand (docs/erasure.md). The schedule does not
+ * depend on erasures, because replaced invites can hold redacted text too. Use it on the event loop only.
+ */
+final class DiskPurger {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskPurger.class);
+
+    /** Leaves time within a day for the hourly check to repeat a failed purge. */
+    private static final int PURGE_INTERVAL_HOURS = 20;
+
+    private static final int POLL_MILLIS = 50;
+
+    /** 30 s. A peer's flood of erasure events must not block a backup or a purge. */
+    private static final int MAX_ERASER_POLLS = 600;
+
+    private final AdminContext context;
+    private final KeyValueStore store;
+    private final EventLoop eventLoop;
+    private CompletableFuture<Void> lastPurge = CompletableFuture.completedFuture(null);
+
+    DiskPurger(AdminContext context) {
+        this.context = context;
+        store = context.server().store();
+        eventLoop = context.server().eventLoop();
+    }
+
+    void startSchedule() {
+        if (store.get(Table.PURGE_SCHEDULE.createKey()) == null) {
+            storeSchedule(context.server().time().getWallMillis(), 0);
+        }
+        var _ = eventLoop.scheduleWithFixedDelay(this::purgeIfDue, 10, 3600, TimeUnit.SECONDS);
+    }
+
+    /** Completes when no current value of the store holds erased content, and that is durable. */
+    CompletableFuture<Void> scrubStore() {
+        int[] pollCount = {0};
+        return repeatSlice(() -> !context.eraser().isIdle() && pollCount[0]++ < MAX_ERASER_POLLS, POLL_MILLIS)
+                .thenCompose(_ ->
+                        repeatSlice(new ErasureScrubber(store, context.server().rooms())::scrubSlice, 1))
+                .thenCompose(_ -> context.committer().awaitDurable());
+    }
+
+    /** Completes when no file holds content that was erased before the call. Purges run one at a time. */
+    CompletableFuture<Void> purgeDisk() {
+        lastPurge = lastPurge
+                .exceptionally(_ -> null)
+                .thenCompose(_ -> scrubStore())
+                .thenRunAsync(
+                        context.database()::purgeDeletedData,
+                        Thread.ofPlatform().name("weft-purge")::start)
+                .whenCompleteAsync((_, failure) -> finishPurge(failure), eventLoop);
+        return lastPurge;
+    }
+
+    /** Runs {@code slice} on the event loop, with {@code pauseMillis} between two runs, until it returns false. */
+    CompletableFuture<Void> repeatSlice(BooleanSupplier slice, int pauseMillis) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        var timer = eventLoop.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        if (!slice.getAsBoolean()) {
+                            result.complete(null);
+                        }
+                    } catch (RuntimeException e) {
+                        context.committer().abortCommits(e);
+                        result.completeExceptionally(e);
+                    }
+                },
+                0,
+                pauseMillis,
+                TimeUnit.MILLISECONDS);
+        return result.whenComplete((_, _) -> timer.cancel(false));
+    }
+
+    /** The wall clock covers a server that is mostly off, and the count of checks one whose clock is wrong. */
+    private void purgeIfDue() {
+        long nowMillis = context.server().time().getWallMillis();
+        ByteReader schedule = new ByteReader(requireNonNull(store.get(Table.PURGE_SCHEDULE.createKey())));
+        long lastPurgeMillis = schedule.readLong();
+        int checkCount = schedule.readInt() + 1;
+        storeSchedule(lastPurgeMillis, checkCount);
+        long elapsedHours = TimeUnit.MILLISECONDS.toHours(Math.abs(nowMillis - lastPurgeMillis));
+        if (Math.max(elapsedHours, checkCount) >= PURGE_INTERVAL_HOURS && lastPurge.isDone()) {
+            var _ = purgeDisk();
+        }
+    }
+
+    private void finishPurge(@Nullable Throwable failure) {
+        if (failure == null) {
+            storeSchedule(context.server().time().getWallMillis(), 0);
+            LOG.info("purged erased content from data_directory");
+        } else {
+            LOG.error("cannot purge erased content from data_directory", failure);
+        }
+    }
+
+    private void storeSchedule(long lastPurgeMillis, int checkCount) {
+        store.put(
+                Table.PURGE_SCHEDULE.createKey(),
+                new ByteWriter().writeLong(lastPurgeMillis).writeInt(checkCount).toByteArray());
+    }
+}

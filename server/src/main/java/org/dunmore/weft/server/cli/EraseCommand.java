@@ -1,0 +1,92 @@
+package org.dunmore.weft.server.cli;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.server.config.ConfigException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "erase",
+        description =
+                "Removes erased content from a running server's disk now, and lists the redacted events that remain.")
+@SuppressWarnings("NullAway.Init") // picocli assigns the fields.
+final class EraseCommand implements Runnable {
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ConfigOption configOption;
+
+    @Parameters(index = "0", arity = "0..1", paramLabel = "ROOM_ID")
+    @Nullable
+    String roomId;
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "EVENT_ID",
+            description = "Redacted events to erase on this server although their origin has not confirmed that.")
+    List<String> eventIds = new ArrayList<>();
+
+    @Option(
+            names = "--accept",
+            paramLabel = "CODE",
+            description = "Lets peers send this server an event that their operator has erased in that way.")
+    List<String> acceptedCodes = new ArrayList<>();
+
+    @Override
+    public void run() {
+        List<String> erasurePaths = listErasurePaths();
+        JsonClient admin = JsonClient.forAdminApi(configOption.loadConfig());
+        PrintWriter output = spec.commandLine().getOut();
+        for (String code : acceptedCodes) {
+            admin.post("/erasure_codes", Map.of("code", code));
+            output.println("Accepted " + code);
+        }
+        for (String path : erasurePaths) {
+            JsonNode code = admin.post(path, Map.of()).path("code");
+            if (code.isString()) {
+                output.println("A server that must fetch the event from this one needs: weft erase --accept '"
+                        + code.stringValue() + "'");
+            }
+        }
+        JsonNode unconfirmed = admin.postWithoutTimeout("/purges").path("unconfirmed");
+        output.println("Purged all erased content from data_directory. Earlier backups still hold it.");
+        for (JsonNode event : unconfirmed) {
+            output.printf(
+                    "Still stored, because the server of %s has not confirmed its redaction: '%s' '%s'%n",
+                    event.path("sender").asString(),
+                    event.path("room_id").asString(),
+                    event.path("event_id").asString());
+        }
+    }
+
+    private List<String> listErasurePaths() {
+        if (roomId == null) {
+            return List.of();
+        }
+        String hint = "; put each ID in single quotes, because a shell expands ! and $";
+        if (eventIds.isEmpty()) {
+            throw new ConfigException("ROOM_ID needs at least one EVENT_ID" + hint);
+        }
+        try {
+            String roomPath = "/rooms/" + RoomId.parse(roomId);
+            return eventIds.stream()
+                    .map(id -> roomPath + "/erase/" + EventId.parse(id))
+                    .toList();
+        } catch (MalformedDataException e) {
+            throw new ConfigException("invalid ROOM_ID or EVENT_ID: " + e.getMessage() + hint, e);
+        }
+    }
+}
