@@ -27,8 +27,10 @@ options=(
 case ${1-} in
   scenario | simulate)
     WEFT_RELEASE=${WEFT_SERVER_RELEASE-$WEFT_RELEASE}
-    # A pause of the load generator would count as latency of the servers.
-    exec "$JAVA_HOME/bin/java" -XX:+UseZGC "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
+    # A pause of the load generator would count as latency of the servers. A simulation needs only throughput.
+    collector=(-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:InitialRAMPercentage=4)
+    [[ ${2-} != run ]] || collector=(-XX:+UseZGC)
+    exec "$JAVA_HOME/bin/java" "${collector[@]}" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
   prepare)
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.

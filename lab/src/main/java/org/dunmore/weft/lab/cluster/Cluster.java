@@ -133,7 +133,7 @@ public final class Cluster implements AutoCloseable {
                 .start();
         network.configureNetwork();
         files.createFiles();
-        Set<Integer> seedsFirst = new LinkedHashSet<>(files.listSeedServers());
+        Set<Integer> seedsFirst = new LinkedHashSet<>(state.spec.listSeedServers());
         seedsFirst.addAll(state.spec.listLocalIndexes());
         startServers(seedsFirst);
     }
@@ -163,6 +163,11 @@ public final class Cluster implements AutoCloseable {
     /** Returns the servers of all hosts, by index. */
     public List<ServerEndpoint> getServers() {
         return servers;
+    }
+
+    /** Returns the network, for its counters and links. Change its rules only through this class. */
+    public Network getNetwork() {
+        return network;
     }
 
     /** Returns the PEM file of the federation's root certificate. */

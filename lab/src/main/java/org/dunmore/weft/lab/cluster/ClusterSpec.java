@@ -15,6 +15,8 @@ import org.dunmore.weft.lab.network.ProxyNetwork;
  * same values except {@link #hostIndex}.
  */
 public final class ClusterSpec {
+    private static final int SEED_SERVER_COUNT = 3;
+
     public int serverCount;
 
     /** Determines the keys, the admin tokens and the packet loss, so that hosts agree without exchanging them. */
@@ -27,6 +29,9 @@ public final class ClusterSpec {
     public boolean labelSites = true;
 
     public Set<Integer> metered = Set.of();
+
+    /** The servers that publish no address, so that no peer dials them. */
+    public Set<Integer> natServers = Set.of();
 
     /** Must be empty in a multi-host run, where the network between the hosts provides the link conditions. */
     public List<Link> links = List.of();
@@ -92,6 +97,20 @@ public final class ClusterSpec {
         if (!condition) {
             throw new IllegalArgumentException("cluster has " + format.formatted(values));
         }
+    }
+
+    /** Returns the servers that an operator would name as seeds: a few honest, unmetered ones with addresses, far apart. */
+    public List<Integer> listSeedServers() {
+        List<Integer> candidates = IntStream.range(0, serverCount)
+                .filter(index ->
+                        !metered.contains(index) && !natServers.contains(index) && !hostileBehaviors.containsKey(index))
+                .boxed()
+                .toList();
+        return IntStream.range(0, SEED_SERVER_COUNT)
+                .mapToObj(
+                        rank -> candidates.isEmpty() ? 0 : candidates.get(rank * candidates.size() / SEED_SERVER_COUNT))
+                .distinct()
+                .toList();
     }
 
     /** Returns the index of the host that runs a server. Hosts run contiguous blocks of nearly equal size. */

@@ -36,7 +36,7 @@ public final class IndexRanges {
         return indexes;
     }
 
-    static String formatIndexes(Set<Integer> indexes) {
+    public static String formatIndexes(Set<Integer> indexes) {
         List<String> ranges = new ArrayList<>();
         for (int first : new TreeSet<>(indexes)) {
             if (!indexes.contains(first - 1)) {

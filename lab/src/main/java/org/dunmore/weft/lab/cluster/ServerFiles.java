@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.SigningKey;
@@ -21,7 +20,6 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Lays out a cluster's directory: keys, certificates and a configuration file for each server. */
 final class ServerFiles {
-    private static final int SEED_SERVER_COUNT = 3;
 
     private final Path directory;
     private final ClusterSpec spec;
@@ -74,19 +72,6 @@ final class ServerFiles {
                 HexFormat.of().formatHex(deriveSecret("admin token " + index)));
     }
 
-    /** Returns the servers that an operator would name as seeds: a few honest, unmetered ones, far apart. */
-    List<Integer> listSeedServers() {
-        List<Integer> candidates = IntStream.range(0, spec.serverCount)
-                .filter(index -> !spec.metered.contains(index) && !spec.hostileBehaviors.containsKey(index))
-                .boxed()
-                .toList();
-        return IntStream.range(0, SEED_SERVER_COUNT)
-                .mapToObj(
-                        rank -> candidates.isEmpty() ? 0 : candidates.get(rank * candidates.size() / SEED_SERVER_COUNT))
-                .distinct()
-                .toList();
-    }
-
     void createFiles() throws IOException {
         CertificateAuthority authority = new CertificateAuthority(SigningKey.fromSeed(deriveSecret("root key")));
         PemFiles.writeCertificate(getRootCertificateFile(), authority.createRootCertificate());
@@ -119,10 +104,11 @@ final class ServerFiles {
         ObjectNode federation = config.putObject("federation")
                 .put("listen", addresses.federationListen())
                 .put("metered", spec.metered.contains(index));
-        federation.putArray("addresses").add(addresses.federationPublic());
+        federation.putPOJO(
+                "addresses", spec.natServers.contains(index) ? List.of() : List.of(addresses.federationPublic()));
         federation.putPOJO(
                 "seeds",
-                listSeedServers().stream()
+                spec.listSeedServers().stream()
                         .filter(seed -> seed != index)
                         .map(seed -> network.getAddresses(seed).federationPublic())
                         .toList());

@@ -4,11 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.dunmore.weft.lab.network.Flow;
+import org.dunmore.weft.lab.network.LinkTable;
+import org.dunmore.weft.lab.network.ServerPair;
 
 /** Measures the events that this host's servers confirmed in rooms that a cut divided. Thread-safe. */
 public final class GapMeter {
@@ -17,57 +26,28 @@ public final class GapMeter {
     /** Twice the window of zstd level 3, so that compressing in blocks costs under 1%. */
     private static final int BLOCK_BYTES = 4 << 20;
 
-    /**
-     * The events of one split.
-     *
-     * @param liveEventCount the events confirmed in the straddling rooms while they were not divided
-     * @param straddlingRoomCount the rooms that were divided at some time
-     * @param origins the part of the missing events that each server confirmed
-     */
-    public record Gap(
-            long missingEventCount,
-            long bodyBytes,
-            long compressedBodyBytes,
-            long liveEventCount,
-            int straddlingRoomCount,
-            List<Origin> origins) {
-        private static final int COPY_BYTES_PER_EVENT = 18;
-        private static final double PERMITTED_COPIES = 1.25;
-        private static final int PERMITTED_BYTES_PER_ROOM = 5000;
-        private static final int PERMITTED_BYTES_PER_LIVE_EVENT = 500;
+    /** The servers that could reach some events of {@code room} before the present await. */
+    private record Holders(int room, Set<Integer> servers) {}
 
-        /** Returns the limit on the size of one copy. */
-        public long getCopyBytes() {
-            return compressedBodyBytes + COPY_BYTES_PER_EVENT * missingEventCount;
-        }
+    private static final class Volume {
+        long eventCount;
+        long bodyBytes;
 
-        /** Returns the part of {@link #getCopyBytes} that did not originate on {@code servers}. All text compresses alike. */
-        public double getCopyBytesFromOutside(Set<Integer> servers) {
-            double compressionRatio = (double) compressedBodyBytes / Math.max(1, bodyBytes);
-            return origins.stream()
-                    .filter(origin -> !servers.contains(origin.server))
-                    .mapToDouble(
-                            origin -> compressionRatio * origin.bodyBytes + COPY_BYTES_PER_EVENT * origin.eventCount)
-                    .sum();
-        }
-
-        /** Returns the limit on the bytes over a healed link. */
-        public double getPermittedBytes() {
-            return PERMITTED_COPIES * getCopyBytes()
-                    + PERMITTED_BYTES_PER_ROOM * straddlingRoomCount
-                    + PERMITTED_BYTES_PER_LIVE_EVENT * liveEventCount;
-        }
-    }
-
-    /** One server's part of a gap. {@code bodyBytes} is before compression. */
-    public record Origin(int server, long eventCount, long bodyBytes) {
-        private Origin addEvents(Origin other) {
-            return new Origin(server, eventCount + other.eventCount, bodyBytes + other.bodyBytes);
+        void addEvents(long addedEventCount, long addedBodyBytes) {
+            eventCount += addedEventCount;
+            bodyBytes += addedBodyBytes;
         }
     }
 
     private final Population population;
-    private final Map<Integer, Origin> origins = new TreeMap<>();
+    private final Map<Holders, Volume> volumes = new HashMap<>();
+
+    /** The entry of {@link #volumes} that a new event adds to, by room index and origin. */
+    private final List<Map<Integer, Volume>> currentVolumes = new ArrayList<>();
+
+    /** The events since the first reconnection after the previous await, by room index. */
+    private final long[] reconnectedEventCounts;
+
     private final ByteArrayOutputStream block = new ByteArrayOutputStream();
     private final BitSet dividedRooms = new BitSet();
     private final BitSet straddlingRooms = new BitSet();
@@ -75,24 +55,52 @@ public final class GapMeter {
     private long bodyBytes;
     private long compressedBodyBytes;
     private long liveEventCount;
+    private Topology topology;
+    private boolean hasReconnected;
 
     public GapMeter(Population population) {
         this.population = population;
+        reconnectedEventCounts = new long[population.rooms().size()];
+        topology = new Topology(population);
+        assignVolumes();
     }
 
-    public synchronized void changeTopology(Topology topology) {
+    public synchronized void changeTopology(Topology next) {
+        hasReconnected = hasReconnected || next.hasLinkAbsentFrom(topology);
+        topology = next;
+        assignVolumes();
+    }
+
+    private void assignVolumes() {
+        currentVolumes.clear();
         for (Population.Room room : population.rooms()) {
-            dividedRooms.set(room.index(), topology.findGroups(room.servers()).size() > 1);
+            List<List<Integer>> groups = topology.findGroups(room.servers());
+            dividedRooms.set(room.index(), groups.size() > 1);
+            Map<Integer, Volume> volumeByOrigin = new HashMap<>();
+            for (List<Integer> group : groups) {
+                Volume volume = getVolume(room.index(), group);
+                group.forEach(server -> volumeByOrigin.put(server, volume));
+            }
+            currentVolumes.add(volumeByOrigin);
         }
         straddlingRooms.or(dividedRooms);
     }
 
+    private Volume getVolume(int room, Collection<Integer> holders) {
+        return volumes.computeIfAbsent(new Holders(room, Set.copyOf(holders)), _ -> new Volume());
+    }
+
     public synchronized void recordEvent(int room, int server, String body) {
+        byte[] line = (body + "\n").getBytes(UTF_8);
+        Volume volume = currentVolumes.get(room).get(server);
+        // A confirmation can arrive after its server was stopped.
+        if (volume != null) {
+            volume.addEvents(1, line.length);
+        }
+        reconnectedEventCounts[room] += hasReconnected ? 1 : 0;
         if (dividedRooms.get(room)) {
             missingEventCount++;
-            byte[] line = (body + "\n").getBytes(UTF_8);
             block.writeBytes(line);
-            origins.merge(server, new Origin(server, 1, line.length), Origin::addEvents);
         } else if (straddlingRooms.get(room)) {
             liveEventCount++;
         }
@@ -104,7 +112,7 @@ public final class GapMeter {
     }
 
     /** Returns the gap since the last reset. Resets the meter unless a room is still divided. */
-    public Gap takeGap() {
+    public Gap takeGap(LinkTable links) {
         compressBlock(1);
         synchronized (this) {
             Gap gap = new Gap(
@@ -113,14 +121,57 @@ public final class GapMeter {
                     compressedBodyBytes,
                     liveEventCount,
                     straddlingRooms.cardinality(),
-                    List.copyOf(origins.values()));
+                    takeLinkLoads(links));
             if (dividedRooms.isEmpty()) {
                 missingEventCount = bodyBytes = compressedBodyBytes = liveEventCount = 0;
                 straddlingRooms.clear();
-                origins.clear();
             }
             return gap;
         }
+    }
+
+    private List<Gap.LinkLoad> takeLinkLoads(LinkTable links) {
+        List<Volume> linkVolumes = routeVolumes(links);
+        List<Gap.LinkLoad> loads = new ArrayList<>();
+        for (Flow flow : links.listFlows()) {
+            long[] eventCounts = population.rooms().stream()
+                    .filter(room -> !Collections.disjoint(flow.sources(), room.servers())
+                            && !Collections.disjoint(flow.destinations(), room.servers()))
+                    .mapToLong(room -> reconnectedEventCounts[room.index()])
+                    .toArray();
+            Volume volume = linkVolumes.get(loads.size());
+            loads.add(new Gap.LinkLoad(
+                    volume.eventCount,
+                    volume.bodyBytes,
+                    eventCounts.length,
+                    LongStream.of(eventCounts).sum()));
+        }
+        Arrays.fill(reconnectedEventCounts, 0);
+        hasReconnected = false;
+        return loads;
+    }
+
+    /** Returns what the widest paths carry in each direction, and makes the servers that they reach holders. */
+    private List<Volume> routeVolumes(LinkTable links) {
+        List<Volume> linkVolumes =
+                links.getDirections().stream().map(_ -> new Volume()).toList();
+        Map<Holders, Volume> oldVolumes = new HashMap<>(volumes);
+        oldVolumes.values().removeIf(volume -> volume.eventCount == 0 || linkVolumes.isEmpty());
+        volumes.clear();
+        oldVolumes.forEach((holders, volume) -> {
+            Set<Integer> reachedServers = new HashSet<>(holders.servers);
+            List<Integer> members = population.rooms().get(holders.room).servers();
+            for (ServerPair edge : WidestPathTree.listEdges(members, holders.servers, topology, links)) {
+                reachedServers.add(edge.target());
+                int direction = links.findDirection(edge.source(), edge.target());
+                if (direction != LinkTable.NO_LINK) {
+                    linkVolumes.get(direction).addEvents(volume.eventCount, volume.bodyBytes);
+                }
+            }
+            getVolume(holders.room, reachedServers).addEvents(volume.eventCount, volume.bodyBytes);
+        });
+        assignVolumes();
+        return linkVolumes;
     }
 
     private void compressBlock(int minimumBytes) {

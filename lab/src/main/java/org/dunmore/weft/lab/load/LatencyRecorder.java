@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.load;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +40,12 @@ public final class LatencyRecorder {
             Topology beforePhase,
             @Nullable Epoch previous) {}
 
-    private final RunClock clock;
+    private final LongSupplier getNowMicros;
     private final Histogram[][] histograms = new Histogram[Metric.values().length][Phase.values().length];
     private volatile Epoch current;
 
-    public LatencyRecorder(RunClock clock, Topology topology) {
-        this.clock = clock;
+    public LatencyRecorder(LongSupplier getNowMicros, Topology topology) {
+        this.getNowMicros = getNowMicros;
         current = new Epoch(Long.MIN_VALUE, topology, Phase.NORMAL, 0, topology, null);
         for (Histogram[] row : histograms) {
             Arrays.setAll(row, _ -> new ConcurrentHistogram(3));
@@ -64,14 +65,18 @@ public final class LatencyRecorder {
     }
 
     private void startEpoch(Topology topology, Phase phase) {
-        long now = clock.getMicros();
+        long now = getNowMicros.getAsLong();
         Epoch epoch = current;
         current = phase == epoch.phase
                 ? new Epoch(now, topology, phase, epoch.phaseStartMicros, epoch.beforePhase, epoch)
                 : new Epoch(now, topology, phase, now, epoch.topology, epoch);
     }
 
-    void recordLatency(Metric metric, int origin, int receiver, long scheduledMicros, long nowMicros) {
+    public Phase getPhase() {
+        return current.phase;
+    }
+
+    public void recordLatency(Metric metric, int origin, int receiver, long scheduledMicros, long nowMicros) {
         Epoch epoch = current;
         while (epoch.topology.isLinked(origin, receiver) && epoch.startMicros > scheduledMicros) {
             epoch = requireNonNull(epoch.previous);

@@ -20,6 +20,8 @@ record FirewallTable(List<String> commandPrefix, String name) {
     private static final Pattern CUT_COUNTER = Pattern.compile("counted \\{\\s*packets \\d+ bytes (\\d+)");
     private static final Pattern SERVER_COUNTER = Pattern.compile("server_(\\d+) \\{\\s*packets \\d+ bytes (\\d+)");
 
+    private static final Pattern FLOW_COUNTER = Pattern.compile("flow_(\\d+) \\{\\s*packets \\d+ bytes (\\d+)");
+
     /** Defines base chains, among them an {@code input} chain. */
     void createTable(Set<Integer> serverIndexes, String chains) throws IOException {
         String counters = serverIndexes.stream()
@@ -36,6 +38,19 @@ record FirewallTable(List<String> commandPrefix, String name) {
                 .formatted(name));
         rulesByChain.forEach((chain, rules) ->
                 rules.forEach(rule -> script.append("add rule ip %s %s %s\n".formatted(name, chain, rule))));
+        runScript(script.toString());
+    }
+
+    /** Adds a counter for the packets of each of {@code flows} that the input chain accepts. */
+    void addFlowCounters(List<Flow> flows, Function<Flow, Stream<String>> buildMatches) throws IOException {
+        StringBuilder script =
+                new StringBuilder("add chain ip %s flows { type filter hook input priority 2; }\n".formatted(name));
+        for (int index = 0; index < flows.size(); index++) {
+            script.append("add counter ip %s flow_%d\n".formatted(name, index));
+            for (String match : buildMatches.apply(flows.get(index)).toList()) {
+                script.append("add rule ip %s flows %s counter name flow_%d accept\n".formatted(name, match, index));
+            }
+        }
         runScript(script.toString());
     }
 
@@ -62,7 +77,15 @@ record FirewallTable(List<String> commandPrefix, String name) {
     }
 
     Map<Integer, Long> readServerBytes() throws IOException {
-        return findCounters(SERVER_COUNTER).stream()
+        return readIndexedCounters(SERVER_COUNTER);
+    }
+
+    Map<Integer, Long> readFlowBytes() throws IOException {
+        return readIndexedCounters(FLOW_COUNTER);
+    }
+
+    private Map<Integer, Long> readIndexedCounters(Pattern pattern) throws IOException {
+        return findCounters(pattern).stream()
                 .collect(Collectors.toMap(
                         match -> Integer.valueOf(match.group(1)), match -> Long.valueOf(match.group(2))));
     }

@@ -3,19 +3,37 @@ package org.dunmore.weft.lab.network;
 /**
  * One link that all traffic between two sites shares.
  *
- * @param megabitsPerSecond the rate in each direction, in IP bytes
+ * @param megabitsPerSecond the rate from {@code firstSite} to {@code secondSite}, in IP bytes
  * @param lossPercent the probability that a packet is lost, in each direction
  */
 public record Link(
-        String firstSite, String secondSite, double roundTripMillis, double megabitsPerSecond, double lossPercent) {
+        String firstSite,
+        String secondSite,
+        double roundTripMillis,
+        double megabitsPerSecond,
+        double reverseMegabitsPerSecond,
+        double lossPercent) {
     public Link {
         if (firstSite.equals(secondSite)) {
             throw new IllegalArgumentException("link joins site '" + firstSite + "' to itself");
         }
-        if (!(roundTripMillis >= 0 && megabitsPerSecond > 0 && lossPercent >= 0 && lossPercent <= 100)) {
+        double minMegabitsPerSecond = Math.min(megabitsPerSecond, reverseMegabitsPerSecond);
+        if (!(roundTripMillis >= 0 && minMegabitsPerSecond > 0 && lossPercent >= 0 && lossPercent <= 100)) {
             throw new IllegalArgumentException(
                     "link has rtt_ms %s, mbit_s %s and loss_percent %s, expected at least 0, above 0 and 0 to 100"
-                            .formatted(roundTripMillis, megabitsPerSecond, lossPercent));
+                            .formatted(roundTripMillis, minMegabitsPerSecond, lossPercent));
         }
+    }
+
+    /** Creates a link with the same rate in both directions. */
+    public Link(
+            String firstSite, String secondSite, double roundTripMillis, double megabitsPerSecond, double lossPercent) {
+        this(firstSite, secondSite, roundTripMillis, megabitsPerSecond, megabitsPerSecond, lossPercent);
+    }
+
+    /** Returns the same link with its sites swapped. */
+    public Link reverse() {
+        return new Link(
+                secondSite, firstSite, roundTripMillis, reverseMegabitsPerSecond, megabitsPerSecond, lossPercent);
     }
 }

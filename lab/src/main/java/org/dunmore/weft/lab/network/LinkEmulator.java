@@ -1,18 +1,23 @@
 package org.dunmore.weft.lab.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A process that reads IPv4 packets from a TUN device and writes them back when their link delivers them. The second
  * octets of a packet's addresses name its sites. Arguments: the loss seed, then a {@link #formatArgument} for each
- * direction of each link.
+ * direction of each link. A line of standard input in that format changes a direction.
  */
 public final class LinkEmulator {
     static final String DEVICE = "links";
@@ -52,13 +57,19 @@ public final class LinkEmulator {
 
     public static void main(String[] arguments) throws Throwable {
         SplittableRandom random = new SplittableRandom(Long.parseLong(arguments[0]));
-        Map<Integer, LinkQueue> queues = new HashMap<>();
-        for (String argument : List.of(arguments).subList(1, arguments.length)) {
+        Map<Integer, LinkQueue> queues = new ConcurrentHashMap<>();
+        Consumer<String> configureDirection = argument -> {
             double[] fields = Arrays.stream(argument.split(",", -1))
                     .mapToDouble(Double::parseDouble)
                     .toArray();
             queues.put((int) fields[0], new LinkQueue(fields[1], fields[2], fields[3], random.split()));
-        }
+        };
+        Stream.of(arguments).skip(1).forEach(configureDirection);
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> new BufferedReader(new InputStreamReader(System.in, UTF_8))
+                        .lines()
+                        .forEach(configureDirection));
         TunDevice device = new TunDevice(DEVICE);
         // Bounded by the links: each direction holds its queue and the packets in flight.
         DelayQueue<Packet> inFlight = new DelayQueue<>();

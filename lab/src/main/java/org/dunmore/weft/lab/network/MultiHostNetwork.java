@@ -130,12 +130,11 @@ public final class MultiHostNetwork implements Network {
 
     @Override
     public void setRules(List<Flow> dropped, List<Flow> counted) throws IOException {
-        table.replaceRules(Map.of(
-                "input",
-                FirewallTable.buildInputRules(
-                        dropped,
-                        counted,
-                        flow -> Stream.of(buildMatch("original", flow), buildMatch("reply", flow.reverse())))));
+        table.replaceRules(Map.of("input", FirewallTable.buildInputRules(dropped, counted, this::buildMatches)));
+    }
+
+    private Stream<String> buildMatches(Flow flow) {
+        return Stream.of(buildMatch("original", flow), buildMatch("reply", flow.reverse()));
     }
 
     /** Matches the packets in {@code direction} of connections that the sources of {@code dialed} opened. */
@@ -159,6 +158,16 @@ public final class MultiHostNetwork implements Network {
     @Override
     public Map<Integer, Long> readServerBytes() throws IOException {
         return table.readServerBytes();
+    }
+
+    @Override
+    public void addFlowCounters(List<Flow> flows) throws IOException {
+        table.addFlowCounters(flows, this::buildMatches);
+    }
+
+    @Override
+    public Map<Integer, Long> readFlowBytes() throws IOException {
+        return table.readFlowBytes();
     }
 
     @Override

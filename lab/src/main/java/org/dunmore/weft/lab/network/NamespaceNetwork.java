@@ -6,6 +6,7 @@ import static org.dunmore.weft.lab.network.Commands.concatenateArguments;
 import static org.dunmore.weft.lab.network.Commands.runCommand;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,9 +15,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All servers in one network namespace, each on its own loopback address {@code 127.SITE.x.y}.
@@ -34,6 +37,10 @@ public final class NamespaceNetwork implements Network {
     private static final int FIRST_CLIENT_PORT = 12000;
     private static final int FIRST_ADMIN_PORT = FIRST_CLIENT_PORT + MAX_SERVERS;
 
+    /** Captures the local address, the remote address and the received bytes of a line of {@code ss}. */
+    private static final Pattern SOCKET_LINE =
+            Pattern.compile("(127[.\\d]+)]?:\\d+ +\\S*?(127[.\\d]+)]?:\\d+.* bytes_received:(\\d+)");
+
     private final String name;
     private final int slot;
     private final int serverCount;
@@ -41,6 +48,7 @@ public final class NamespaceNetwork implements Network {
     private final List<Link> links;
     private final long lossSeed;
     private final FirewallTable table;
+    private @Nullable Process emulator;
 
     /** Refers to the namespace {@code name}, for which {@link #allocateSlot} returned {@code slot}. */
     public NamespaceNetwork(
@@ -120,12 +128,10 @@ public final class NamespaceNetwork implements Network {
                 """.formatted(LinkEmulator.DEVICE, LinkQueue.MTU));
         List<String> arguments = new ArrayList<>(List.of(Long.toString(lossSeed)));
         for (Link link : links) {
-            int first = getSiteOctet(link.firstSite());
-            int second = getSiteOctet(link.secondSite());
-            for (int[] octets : new int[][] {{first, second}, {second, first}}) {
+            for (Link direction : List.of(link, link.reverse())) {
                 script.append("rule add preference 1 iif lo from 127.%d.0.0/16 to 127.%d.0.0/16 lookup 1\n"
-                        .formatted(octets[0], octets[1]));
-                arguments.add(LinkEmulator.formatArgument(octets[0], octets[1], link));
+                        .formatted(getSiteOctet(direction.firstSite()), getSiteOctet(direction.secondSite())));
+                arguments.add(formatDirection(direction));
             }
         }
         runIpBatch(getEnterCommand(), script.toString());
@@ -137,7 +143,7 @@ public final class NamespaceNetwork implements Network {
                 device + ".accept_local=1",
                 device + ".rp_filter=0",
                 "net.ipv4.conf.all.rp_filter=0"));
-        Process emulator = new ProcessBuilder(concatenateArguments(
+        emulator = new ProcessBuilder(concatenateArguments(
                         getEnterCommand(),
                         Commands.buildJavaCommand(LinkEmulator.class, arguments.toArray(String[]::new))))
                 .redirectErrorStream(true)
@@ -206,6 +212,55 @@ public final class NamespaceNetwork implements Network {
     @Override
     public Map<Integer, Long> readServerBytes() throws IOException {
         return table.readServerBytes();
+    }
+
+    @Override
+    public void addFlowCounters(List<Flow> flows) throws IOException {
+        table.addFlowCounters(flows, flow -> Stream.of(buildMatch(flow)));
+    }
+
+    @Override
+    public Map<Integer, Long> readFlowBytes() throws IOException {
+        return table.readFlowBytes();
+    }
+
+    @Override
+    public Map<ServerPair, Long> readConnectionBytes() throws IOException {
+        List<String> hosts = IntStream.range(0, serverCount)
+                .mapToObj(this::getFederationHost)
+                .toList();
+        String sockets = runCommand(
+                concatenateArguments(
+                        getEnterCommand(),
+                        List.of(
+                                "ss",
+                                "--tcp",
+                                "--info",
+                                "--numeric",
+                                "--oneline",
+                                "state",
+                                "established",
+                                "sport %1$d or dport %1$d".formatted(FEDERATION_PORT))),
+                "");
+        return SOCKET_LINE
+                .matcher(sockets)
+                .results()
+                .collect(Collectors.toMap(
+                        match -> new ServerPair(hosts.indexOf(match.group(2)), hosts.indexOf(match.group(1))),
+                        match -> Long.valueOf(match.group(3)),
+                        Long::sum));
+    }
+
+    @Override
+    public void changeLink(Link link) throws IOException {
+        Writer input = requireNonNull(emulator, "this process has started no link emulator")
+                .outputWriter(UTF_8);
+        input.write(formatDirection(link) + "\n" + formatDirection(link.reverse()) + "\n");
+        input.flush();
+    }
+
+    private String formatDirection(Link link) {
+        return LinkEmulator.formatArgument(getSiteOctet(link.firstSite()), getSiteOctet(link.secondSite()), link);
     }
 
     @Override

@@ -26,6 +26,30 @@ public interface Network {
     /** Returns the federation bytes that each server of this host has sent and received, by index. */
     Map<Integer, Long> readServerBytes() throws IOException;
 
+    /** Starts to count the bytes of each of {@code flows}. Call it once. */
+    default void addFlowCounters(List<Flow> flows) throws IOException {
+        throw createUnsupportedError("count flows");
+    }
+
+    /** Returns the bytes that this host's servers received, by index in the flows of {@link #addFlowCounters}. */
+    default Map<Integer, Long> readFlowBytes() throws IOException {
+        throw createUnsupportedError("count flows");
+    }
+
+    /** Returns the bytes that the open federation connections have delivered. */
+    default Map<ServerPair, Long> readConnectionBytes() throws IOException {
+        throw createUnsupportedError("list connections");
+    }
+
+    /** Changes the conditions of the existing link between the sites of {@code link}. */
+    default void changeLink(Link link) throws IOException {
+        throw createUnsupportedError("change a link");
+    }
+
+    private IOException createUnsupportedError(String operation) {
+        return new IOException("cannot " + operation + " in a network with " + describeMethod());
+    }
+
     String describeMethod();
 
     /** Removes everything that creating this network added to the host. */

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.lab.load.Observer;
 import org.dunmore.weft.lab.load.Population;
@@ -70,9 +69,7 @@ final class ConvergenceWaiter {
             groups.forEach(group -> group.forEach(server -> groupOf.put(server, group.getFirst())));
             groupOfServer.add(groupOf);
         }
-        filledClasses = context.scenario().steps().stream()
-                .flatMap(step -> step instanceof Step.Fill fill ? Stream.of(fill.roomClass()) : Stream.empty())
-                .collect(Collectors.toSet());
+        filledClasses = context.scenario().findFilledClasses();
         localServers = context.accounts().listHonestLocalServers().stream()
                 .filter(goal.topology::isRunning)
                 .toList();

@@ -16,8 +16,8 @@ import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.RunClock;
 import org.dunmore.weft.lab.network.Commands;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -30,8 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class RunCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_VIOLATIONS = 20;
 
-    @Parameters(paramLabel = "FILE", description = "The scenario file.")
-    private Path scenarioFile;
+    @Mixin
+    private ScenarioOptions scenarioOptions;
 
     @Option(
             names = "--report",
@@ -119,7 +119,7 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private Scenario readScenario() throws IOException {
-        Scenario scenario = ScenarioParser.readScenario(scenarioFile);
+        Scenario scenario = scenarioOptions.readScenario();
         ClusterSpec spec = scenario.cluster();
         if (hosts.isEmpty() ? hostIndex != -1 : hostIndex < 0 || hostIndex >= hosts.size()) {
             throw new IllegalArgumentException(
@@ -134,6 +134,12 @@ final class RunCommand implements Callable<Integer> {
         if (!spec.links.isEmpty() && hosts.isEmpty() == externalLinks) {
             throw new IllegalArgumentException(
                     "the scenario has 'links': with --hosts, shape the network between the hosts and pass --external-links; without, omit it");
+        }
+        if (!hosts.isEmpty()
+                && scenario.steps().stream()
+                        .anyMatch(step -> step instanceof Step.ChangeLink || step instanceof Step.Interrupt)) {
+            throw new IllegalArgumentException(
+                    "the scenario has a 'link' or 'interrupt' step, which cannot run with --hosts");
         }
         spec.links = externalLinks ? List.of() : spec.links;
         spec.hostIndex = Math.max(0, hostIndex);

@@ -148,7 +148,7 @@ final class RunReport {
         return Math.round(value * 100) / 100.0;
     }
 
-    private static ObjectNode summarizeValues(List<Double> values) {
+    static ObjectNode summarizeValues(List<Double> values) {
         List<Double> sorted = values.stream().sorted().toList();
         ObjectNode json = MatrixClient.createObject();
         return sorted.isEmpty()
@@ -182,7 +182,7 @@ final class RunReport {
         return json;
     }
 
-    /** Merges the histograms of all hosts. Without samples the percentiles are null. */
+    /** Merges the histograms of all hosts. */
     private ObjectNode gatherPercentiles(Histogram local) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(local.getNeededByteBufferCapacity());
         int length = local.encodeIntoCompressedByteBuffer(buffer);
@@ -194,6 +194,11 @@ final class RunReport {
                 throw new IOException("a host sent a malformed latency histogram", exception);
             }
         }
+        return formatPercentiles(total);
+    }
+
+    /** Converts microseconds to milliseconds. Without samples the percentiles are null. */
+    static ObjectNode formatPercentiles(Histogram total) {
         ObjectNode figures = MatrixClient.createObject().put("count", total.getTotalCount());
         for (int percentile : new int[] {50, 99, 100}) {
             Double millis =

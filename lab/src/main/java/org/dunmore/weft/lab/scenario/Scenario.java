@@ -1,10 +1,14 @@
 package org.dunmore.weft.lab.scenario;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Traffic;
 import org.dunmore.weft.lab.network.Link;
+import org.dunmore.weft.lab.network.LinkTable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,6 +26,29 @@ record Scenario(
         Population population,
         Traffic traffic,
         List<Step> steps) {
+    Set<String> findFilledClasses() {
+        return steps.stream()
+                .flatMap(step -> step instanceof Step.Fill fill ? Stream.of(fill.roomClass()) : Stream.empty())
+                .collect(Collectors.toSet());
+    }
+
+    LinkTable createLinkTable() {
+        return new LinkTable(cluster.sites, links, cluster.natServers);
+    }
+
+    /** Returns the index of the step before which the attacks stop, or -1. */
+    int findAttackEndIndex() {
+        return steps.lastIndexOf(new Step.Load(0));
+    }
+
+    /** Returns whether an await follows step {@code index} before any step restarts the clock. */
+    boolean isClockAwaited(int index) {
+        return steps.stream()
+                .skip(index + 1L)
+                .takeWhile(step -> !step.restartsClock())
+                .anyMatch(Step.AwaitConvergence.class::isInstance);
+    }
+
     JsonNode getStepSource(int index) {
         return source.get("steps").get(index);
     }

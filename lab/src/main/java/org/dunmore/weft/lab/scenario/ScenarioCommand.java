@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "scenario",
         description = "Runs scenario files.",
-        subcommands = {RunCommand.class, SimulateScenarioCommand.class})
+        subcommands = {RunCommand.class, SimulateScenarioCommand.class, GenerateCommand.class, SweepCommand.class})
 public final class ScenarioCommand {}

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.hostile.Behavior;
@@ -32,10 +33,12 @@ final class ScenarioParser {
     private static final int MAX_RATE = 1_000_000;
     private static final int MAX_SECONDS = 1_000_000_000;
     private static final int MAX_ZIPF_EXPONENT = 10;
+    private static final double MIN_MBIT_S = 0.001;
+    private static final int MAX_MBIT_S = 100_000;
     private static final double DEFAULT_FILL_RATE = 2000;
     private static final List<String> BEHAVIORS = listNames(Behavior.values());
     private static final List<String> STEP_NAMES = Stream.concat(
-                    Stream.of("load", "wait", "cut", "block", "heal", "fill", "await_convergence"),
+                    Stream.of("load", "wait", "cut", "block", "heal", "link", "interrupt", "fill", "await_convergence"),
                     listNames(Step.Action.values()).stream())
             .toList();
 
@@ -43,6 +46,7 @@ final class ScenarioParser {
     private final int serverCount;
     private final ClusterSpec cluster = new ClusterSpec();
     private final Map<String, RoomClass> roomClasses = new LinkedHashMap<>();
+    private final Set<Set<String>> linkedSites = new HashSet<>();
     private final Set<Integer> snapshotServers = new HashSet<>();
     private final Set<Integer> killedServers = new HashSet<>();
 
@@ -56,6 +60,7 @@ final class ScenarioParser {
                         "sites",
                         "label_sites",
                         "metered",
+                        "nat",
                         "links",
                         "rooms",
                         "traffic",
@@ -114,14 +119,18 @@ final class ScenarioParser {
         JsonField metered = root.getField("metered");
         cluster.metered = metered.isPresent() ? metered.getServers(serverCount) : Set.of();
 
+        JsonField nat = root.getField("nat");
+        cluster.natServers = nat.isPresent() ? nat.getServers(serverCount) : Set.of();
         JsonField sites = root.getField("sites");
         Set<Integer> assignedServers = new HashSet<>();
         cluster.sites = new LinkedHashMap<>();
         sites.listNames().forEach(site -> cluster.sites.put(site, readDisjoint(sites.getField(site), assignedServers)));
 
-        Set<Set<String>> linkedSites = new HashSet<>();
         cluster.links = root.getField("links").listElements(0, MAX_COUNT).stream()
-                .map(link -> readLink(link, linkedSites))
+                .map(link -> readLink(
+                        link.checkFields("between", "rtt_ms", "mbit_s", "reverse_mbit_s", "loss_percent"),
+                        linkedSites::add,
+                        "two different sites that no other link joins"))
                 .toList();
 
         cluster.hostileBehaviors = new TreeMap<>();
@@ -136,6 +145,9 @@ final class ScenarioParser {
             throw root.getField("hostile").createError("at least one server to stay honest");
         }
 
+        if (!Collections.disjoint(cluster.natServers, cluster.listSeedServers())) {
+            throw nat.createError("at least one honest, unmetered server to keep its address");
+        }
         JsonField skews = root.getField("clock_skew_s");
         cluster.clockSkewSeconds = new TreeMap<>();
         for (String index : skews.listNames()) {
@@ -147,20 +159,21 @@ final class ScenarioParser {
         }
     }
 
-    private Link readLink(JsonField link, Set<Set<String>> linkedSites) {
-        JsonField between =
-                link.checkFields("between", "rtt_ms", "mbit_s", "loss_percent").getField("between");
+    private Link readLink(JsonField link, Predicate<Set<String>> acceptsSites, String expectedSites) {
+        JsonField between = link.getField("between");
         List<String> names = between.listElements(2, 2).stream()
                 .map(site -> site.getChoice(cluster.sites.keySet()))
                 .toList();
-        if (names.getFirst().equals(names.getLast()) || !linkedSites.add(Set.copyOf(names))) {
-            throw between.createError("two different sites that no other link joins");
+        if (names.getFirst().equals(names.getLast()) || !acceptsSites.test(Set.copyOf(names))) {
+            throw between.createError(expectedSites);
         }
+        double megabitsPerSecond = link.getField("mbit_s").getDouble(MIN_MBIT_S, MAX_MBIT_S);
         return new Link(
                 names.getFirst(),
                 names.getLast(),
                 link.getField("rtt_ms").getDouble(0, 60_000),
-                link.getField("mbit_s").getDouble(0.001, 100_000),
+                megabitsPerSecond,
+                link.getField("reverse_mbit_s").getDouble(MIN_MBIT_S, MAX_MBIT_S, megabitsPerSecond),
                 link.getField("loss_percent").getDouble(0, 100, 0));
     }
 
@@ -231,6 +244,12 @@ final class ScenarioParser {
                 step.checkFields("do");
                 yield new Step.Heal();
             }
+            case "link" ->
+                new Step.ChangeLink(readLink(
+                        step.checkFields("do", "between", "rtt_ms", "mbit_s", "reverse_mbit_s", "loss_percent"),
+                        linkedSites::contains,
+                        "the sites of an entry of 'links'"));
+            case "interrupt" -> readInterrupt(step.checkFields("do", "fault", "end", "after_bytes", "timeout_s"));
             case "fill" ->
                 new Step.Fill(
                         step.checkFields("do", "room", "servers", "events", "rate")
@@ -255,6 +274,16 @@ final class ScenarioParser {
                 .map(group -> readDisjoint(group, assignedServers))
                 .toList();
         return new Step.Cut(groups, step.getField("one_way").getBoolean(false));
+    }
+
+    private static Step readInterrupt(JsonField step) {
+        return new Step.Interrupt(
+                step.getField("fault").getChoice(List.of("kill", "pause")).equals("kill")
+                        ? Step.Action.KILL
+                        : Step.Action.PAUSE,
+                step.getField("end").getChoice(List.of("source", "fetcher")).equals("source"),
+                step.getField("after_bytes").getLong(1, Long.MAX_VALUE),
+                step.getField("timeout_s").getDouble(0.001, MAX_SECONDS));
     }
 
     private Step readServerFault(Step.Action action, JsonField step) {

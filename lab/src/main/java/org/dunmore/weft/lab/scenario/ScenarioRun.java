@@ -53,7 +53,7 @@ final class ScenarioRun {
         RunClock clock = context.clock();
         new RoomSetup(context).setUpRooms();
 
-        LatencyRecorder latencies = new LatencyRecorder(clock, new Topology(scenario.population()));
+        LatencyRecorder latencies = new LatencyRecorder(clock::getMicros, new Topology(scenario.population()));
         List<String> problems = new ArrayList<>();
         StepExecutor executor;
         RunReport.HostTotals totals;

@@ -1,26 +1,35 @@
 package org.dunmore.weft.lab.scenario;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.lab.simulator.Simulation;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code ./weft scenario simulate}. */
 @Command(
         name = "simulate",
-        description = "Runs a scenario in simulated time, and prints its figures as JSON. Exits with 1 on a timeout.")
+        description =
+                "Runs a scenario in simulated time, and prints its figures as JSON. Exits with 1 on a timeout or a late heal.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the required parameters.
 final class SimulateScenarioCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "The scenario file.")
-    private Path scenarioFile;
+    /** A fault of one end of the first large transfer after a heal. */
+    enum Interruption {
+        NONE,
+        KILL_FETCHER,
+        KILL_SOURCE,
+        PAUSE_FETCHER,
+        PAUSE_SOURCE
+    }
 
-    @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
-    private @Nullable Long seed;
+    private static final int INTERRUPT_TIMEOUT_SECONDS = 60;
+
+    @Mixin
+    private ScenarioOptions scenarioOptions;
 
     @Option(
             names = "--scale",
@@ -32,7 +41,20 @@ final class SimulateScenarioCommand implements Callable<Integer> {
             names = "--interrupt",
             paramLabel = "FAULT",
             description = "Stops one end of the first large transfer of a heal. One of ${COMPLETION-CANDIDATES}.")
-    private SimulatedRun.Interruption interruption = SimulatedRun.Interruption.NONE;
+    private Interruption interruption = Interruption.NONE;
+
+    @Option(
+            names = "--join-bodies",
+            paramLabel = "N",
+            description =
+                    "Joins N messages of a fill into one event, which saves time and keeps the text's size (default: 1).")
+    private int bodiesPerEvent = 1;
+
+    @Option(
+            names = "--cpu-cost",
+            paramLabel = "FACTOR",
+            description = "Multiplies the simulated time that work takes; 0 makes it free (default: 1, one core).")
+    private double cpuCostFactor = 1;
 
     @Option(names = "--idle", description = "Measure idle traffic after the last step.")
     private boolean measuresIdle;
@@ -45,13 +67,17 @@ final class SimulateScenarioCommand implements Callable<Integer> {
         if (!(scale >= 0.001 && scale <= 1000)) {
             throw new IllegalArgumentException("--scale is " + scale + ", expected 0.001 to 1000");
         }
-        Simulation.setDebugLog(printsFrames);
-        Scenario scenario = ScenarioParser.readScenario(scenarioFile);
-        if (seed != null) {
-            scenario = ScenarioParser.parseScenario(
-                    ((ObjectNode) scenario.source()).put("seed", seed).toString());
+        if (bodiesPerEvent < 1 || bodiesPerEvent > 64) {
+            throw new IllegalArgumentException("--join-bodies is " + bodiesPerEvent + ", expected 1 to 64");
         }
-        SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(scale, interruption, measuresIdle));
+        if (!(cpuCostFactor >= 0 && cpuCostFactor <= 1000)) {
+            throw new IllegalArgumentException("--cpu-cost is " + cpuCostFactor + ", expected 0 to 1000");
+        }
+        Simulation.setDebugLog(printsFrames);
+        Scenario scenario = scenarioOptions.readScenario();
+        SimulatedRun run = new SimulatedRun(
+                interruption == Interruption.NONE ? scenario : addInterruptStep(scenario),
+                new SimulatedRun.Options(scale, bodiesPerEvent, cpuCostFactor, measuresIdle));
         if (printsFrames) {
             run.getSimulation().setTraceOutput(System.out::println);
             run.getSimulation().traceFrames();
@@ -59,5 +85,27 @@ final class SimulateScenarioCommand implements Callable<Integer> {
         ObjectNode report = run.runScenario();
         System.out.println(report);
         return report.has("failure") ? 1 : 0;
+    }
+
+    private Scenario addInterruptStep(Scenario scenario) {
+        int healIndex = scenario.steps().indexOf(new Step.Heal());
+        List<ObjectNode> fills = ScenarioOptions.listSteps(scenario.source(), "fill");
+        if (healIndex < 0 || fills.isEmpty()) {
+            throw new IllegalArgumentException("--interrupt needs a scenario with a 'fill' and a 'heal' step");
+        }
+        String[] faultAndEnd = interruption.name().toLowerCase(Locale.ROOT).split("_", 2);
+        scenario.source()
+                .withArrayProperty("steps")
+                .insertObject(healIndex + 1)
+                .put("do", "interrupt")
+                .put("fault", faultAndEnd[0])
+                .put("end", faultAndEnd[1])
+                .put(
+                        "after_bytes",
+                        Math.round(fills.getFirst().required("events").asInt()
+                                * scale
+                                * SimulatedRun.LARGE_TRANSFER_BYTES_PER_MESSAGE))
+                .put("timeout_s", INTERRUPT_TIMEOUT_SECONDS);
+        return ScenarioParser.parseScenario(scenario.source().toString());
     }
 }

@@ -2,28 +2,23 @@ package org.dunmore.weft.lab.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.core.graph.Origin;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.hostile.HostileProtocol;
-import org.dunmore.weft.lab.load.GapMeter;
+import org.dunmore.weft.lab.load.LatencyRecorder;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Topology;
+import org.dunmore.weft.lab.network.Flow;
 import org.dunmore.weft.lab.network.Link;
+import org.dunmore.weft.lab.network.LinkTable;
+import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.SimulatedNetwork;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
@@ -39,44 +34,43 @@ final class SimulatedRun {
     /** Longer than the idle timeout of a connection, so that the connections of set-up and heals have closed. */
     private static final long SETTLE_MILLIS = 150_000;
 
-    private static final long IDLE_MILLIS = 120_000;
+    private static final long POLL_INTERVAL_MILLIS = 50;
 
-    /** A transfer is interrupted after this many bytes for each message of the fill: about a third of it. */
-    private static final int INTERRUPT_BYTES_PER_EVENT = 12;
+    /** A large transfer has this many bytes for each message of the last fill: about a third of it. */
+    static final int LARGE_TRANSFER_BYTES_PER_MESSAGE = 12;
 
-    /** A fault of one end of the first large transfer across the boundary. */
-    enum Interruption {
-        NONE,
-        KILL_FETCHER,
-        KILL_SOURCE,
-        PAUSE_FETCHER,
-        PAUSE_SOURCE
-    }
-
-    /** {@code scale} multiplies the sizes of fills, and the rates of loads and links. */
-    record Options(double scale, Interruption interruption, boolean measuresIdle) {}
-
-    private record ChainEnd(int server, ServerKey key, int sequence) {}
-
-    /** The chains that {@code server} has yet to receive in {@code room}. */
-    private record Expectation(int server, Population.Room room, ArrayDeque<ChainEnd> chainEnds) {}
+    /**
+     * How the simulation departs from the file.
+     *
+     * @param scale multiplies the sizes of fills, and the rates of loads and links
+     * @param bodiesPerEvent the messages of a fill that are joined into one event
+     * @param cpuCostFactor multiplies the simulated time that honest servers' work takes on one core
+     */
+    record Options(double scale, int bodiesPerEvent, double cpuCostFactor, boolean measuresIdle) {}
 
     private final Scenario scenario;
     private final Options options;
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final SimulatedTraffic traffic;
+    private final SimulatedUsage usage;
     private final ObjectNode report = JsonMapper.shared().createObjectNode();
     private final ArrayNode awaits = report.putArray("awaits");
     private final Map<Integer, SimulatedServer.Snapshot> snapshots = new HashMap<>();
-    private final Set<String> filledClasses = new HashSet<>();
-    private List<List<ChainEnd>> chainEndsByRoom = List.of();
+    private final List<Flow> blockedFlows = new ArrayList<>();
     private List<Set<Integer>> cutGroups = List.of();
+    private LinkTable links;
+    private long linkChangeMillis;
+
+    /** The topology before the last reconnection. */
+    private Topology dividedTopology;
+
+    private @Nullable SimulatedConvergence convergence;
     private @Nullable SimulatedBoundary boundary;
+    private Map<Integer, Long> initialLinkBytes = Map.of();
     private boolean attacking;
     private boolean loadRunning;
-    private long clockStartMillis = -1;
-    private long interruptBytes = Long.MAX_VALUE;
+    private long largeTransferBytes = Long.MAX_VALUE;
     private long frameCount;
 
     SimulatedRun(Scenario scenario, Options options) {
@@ -85,64 +79,93 @@ final class SimulatedRun {
         simulation = new Simulation(scenario.cluster().seed, scenario.cluster().serverCount);
         network = simulation.getNetwork();
         traffic = new SimulatedTraffic(simulation, scenario.population(), scenario.traffic());
+        usage = new SimulatedUsage(simulation);
+        links = scenario.createLinkTable();
+        dividedTopology = traffic.getTopology();
     }
 
     Simulation getSimulation() {
         return simulation;
     }
 
-    /** Returns the report. It has the field {@code failure} after a timeout. */
+    /** Returns the report. It has the field {@code failure} after a timeout or a broken promise. */
     ObjectNode runScenario() {
         report.put("name", scenario.name()).put("seed", scenario.cluster().seed);
         try {
-            startServers();
-            attacking = true;
-            scenario.steps().forEach(this::executeStep);
+            configureServers();
+            setUpRooms();
+            startMeasurements();
+            for (int index = 0; index < scenario.steps().size(); index++) {
+                executeStep(index);
+            }
             if (options.measuresIdle) {
-                measureIdleTraffic();
+                traffic.setLoad(0);
+                simulation.runFor(SETTLE_MILLIS);
+                usage.measureIdleTraffic(scenario.cluster().metered, report);
             }
         } catch (AssertionError e) {
             report.put("failure", e.getMessage());
         }
-        reportDistribution("connections", countConnections());
+        usage.putFigures(report);
         ObjectNode latencies = report.putObject("delivery_latency_ms");
-        traffic.deliveryMillis.forEach((phase, histogram) -> latencies
-                .putObject(phase.name().toLowerCase(Locale.ROOT))
-                .put("p50", histogram.getValueAtPercentile(50))
-                .put("p99", histogram.getValueAtPercentile(99))
-                .put("max", histogram.getMaxValue()));
+        for (LatencyRecorder.Phase phase : LatencyRecorder.Phase.values()) {
+            latencies.set(
+                    phase.name().toLowerCase(Locale.ROOT),
+                    RunReport.formatPercentiles(
+                            traffic.latencies.getHistogram(LatencyRecorder.Metric.DELIVERY, phase)));
+        }
         return report;
     }
 
-    private void startServers() {
+    private void configureServers() {
         ClusterSpec spec = scenario.cluster();
         simulation.disableEventChecks();
         if (spec.labelSites) {
-            spec.sites.forEach((site, indexes) -> selectServers(indexes).forEach(server -> server.setSite(site)));
+            spec.sites.forEach(
+                    (site, indexes) -> simulation.selectServers(indexes).forEach(server -> server.setSite(site)));
         }
-        selectServers(spec.metered).forEach(server -> server.setMetered(true));
-        spec.clockSkewSeconds.forEach(
-                (index, seconds) -> simulation.getServer(index).setClockSkewMillis(1000 * seconds));
-        spec.hostileBehaviors.forEach((index, name) -> simulation
-                .getServer(index)
-                .setProtocolWrapper(process -> new HostileProtocol(
-                        Behavior.valueOf(name.toUpperCase(Locale.ROOT)),
-                        process.getNode(),
-                        process.getIdentity(),
-                        process,
-                        process.getRandom(),
-                        () -> attacking
-                                ? traffic.getRoomId(
-                                        scenario.population().rooms().getFirst())
-                                : null)));
-        scenario.links().forEach(link -> addLink(link, SETUP_BITS_PER_SECOND, 0));
+        List<SimulatedServer> seeds = simulation.selectServers(spec.listSeedServers());
+        for (SimulatedServer server : simulation.getServers()) {
+            server.setSeeds(seeds);
+            server.setMetered(spec.metered.contains(server.getIndex()));
+            server.setBehindNat(spec.natServers.contains(server.getIndex()));
+            server.setClockSkewMillis(1000 * spec.clockSkewSeconds.getOrDefault(server.getIndex(), 0L));
+            String behavior = spec.hostileBehaviors.get(server.getIndex());
+            if (behavior == null) {
+                server.setCpuCostFactor(options.cpuCostFactor);
+            } else {
+                server.setProtocolWrapper(process -> createHostileProtocol(process, behavior));
+            }
+        }
+    }
+
+    private HostileProtocol createHostileProtocol(ServerProcess process, String behavior) {
+        Population.Room room = scenario.population().rooms().getFirst();
+        return new HostileProtocol(
+                Behavior.valueOf(behavior.toUpperCase(Locale.ROOT)),
+                process.getNode(),
+                process.getIdentity(),
+                process,
+                process.getRandom(),
+                () -> attacking ? traffic.getRoomId(room) : null);
+    }
+
+    private void setUpRooms() {
+        links.getDirections().forEach(link -> addDirection(link, SETUP_BITS_PER_SECOND, 0));
         simulation.startServers();
         simulation.runFor(10_000);
         traffic.createRooms();
         simulation.runFor(SETTLE_MILLIS);
-        scenario.links()
-                .forEach(link ->
-                        addLink(link, Math.round(link.megabitsPerSecond() * 1e6 * options.scale), link.lossPercent()));
+        scenario.links().forEach(this::applyLink);
+        scenario.cluster().hostileBehaviors.forEach((server, behavior) -> {
+            if (behavior.equals(Behavior.BACKDATE_AFTER_BAN.toString())) {
+                traffic.banUserOf(scenario.population().rooms().getFirst(), server);
+            }
+        });
+        attacking = true;
+    }
+
+    private void startMeasurements() {
         simulation.getServers().forEach(traffic::watchDeliveries);
         simulation.addFrameListener((source, target, frame) -> {
             frameCount++;
@@ -150,10 +173,23 @@ final class SimulatedRun {
                 boundary.onFrame(source, target, frame);
             }
         });
+        simulation.repeatAction(POLL_INTERVAL_MILLIS, () -> {
+            if (convergence != null) {
+                convergence.pollServers();
+            }
+        });
+        usage.startSampling(() -> boundary != null);
     }
 
-    private void addLink(Link link, long bitsPerSecond, double lossPercent) {
-        network.addLink(
+    private void applyLink(Link link) {
+        for (Link direction : List.of(link, link.reverse())) {
+            addDirection(
+                    direction, Math.round(direction.megabitsPerSecond() * 1e6 * options.scale), link.lossPercent());
+        }
+    }
+
+    private void addDirection(Link link, long bitsPerSecond, double lossPercent) {
+        network.addOneWayLink(
                 selectSite(link.firstSite()),
                 selectSite(link.secondSite()),
                 bitsPerSecond,
@@ -161,44 +197,51 @@ final class SimulatedRun {
                 lossPercent / 100);
     }
 
-    private void executeStep(Step step) {
+    private void executeStep(int index) {
+        Step step = scenario.steps().get(index);
         simulation.writeTrace(step::toString);
+        if (index == scenario.findAttackEndIndex()) {
+            applyFault(
+                    new Step.ServerFault(Step.Action.KILL, scenario.population().hostileServers(), false));
+        }
         switch (step) {
             case Step.Load load -> {
                 loadRunning = load.rate() > 0;
-                attacking &= loadRunning || !isLastLoad(load);
                 traffic.setLoad(load.rate() * options.scale);
             }
             case Step.Wait wait -> runWait(Math.round(wait.seconds() * 1000));
-            case Step.Cut cut -> applyCut(cut);
+            case Step.Cut cut -> {
+                cutGroups = cut.groups();
+                network.healNetwork();
+                dropFlows(blockedFlows);
+                dropFlows(Flow.listBetween(cut.groups(), cut.oneWay()));
+                changeTopology(traffic.getTopology().withCut(cut.groups()), true);
+            }
             case Step.Block block ->
-                block.pairs().forEach(pair -> {
-                    network.cutGroups(selectServers(pair.getFirst()), selectServers(pair.getLast()));
-                    traffic.changeTopology(traffic.getTopology().withBlock(pair.getFirst(), pair.getLast()));
-                });
+                block.pairs().forEach(pair -> blockFlow(new Flow(pair.getFirst(), pair.getLast())));
             case Step.Heal _ -> {
                 simulation.runFor(simulation.getRandom().nextInt(1000));
+                blockedFlows.clear();
                 network.healNetwork();
-                changeTopology(traffic.getTopology().withoutDrops());
+                changeTopology(traffic.getTopology().withoutDrops(), false);
             }
+            case Step.ChangeLink change -> {
+                links = links.withLink(change.link());
+                linkChangeMillis = simulation.getNowMillis();
+                applyLink(change.link());
+            }
+            case Step.Interrupt interrupt -> interruptTransfer(interrupt);
             case Step.Fill fill -> {
                 int messageCount = (int) Math.round(fill.messageCount() * options.scale);
-                filledClasses.add(fill.roomClass());
-                interruptBytes = (long) INTERRUPT_BYTES_PER_EVENT * messageCount;
-                traffic.fillRooms(fill, messageCount);
+                largeTransferBytes = (long) LARGE_TRANSFER_BYTES_PER_MESSAGE * messageCount;
+                traffic.fillRooms(fill, messageCount, options.bodiesPerEvent);
             }
-            case Step.ServerFault fault -> applyFault(fault.action(), fault.servers());
-            case Step.AwaitConvergence await -> awaitConvergence(Math.round(await.timeoutSeconds() * 1000));
+            case Step.ServerFault fault -> applyFault(fault);
+            case Step.AwaitConvergence await -> awaitConvergence(index, Math.round(await.timeoutSeconds() * 1000));
         }
-    }
-
-    @SuppressWarnings("ReferenceEquality") // Two steps may be equal.
-    private boolean isLastLoad(Step.Load load) {
-        return scenario.steps().stream()
-                        .filter(Step.Load.class::isInstance)
-                        .toList()
-                        .getLast()
-                == load;
+        if (step.restartsClock()) {
+            convergence = new SimulatedConvergence(simulation, traffic, scenario);
+        }
     }
 
     /** The first wait under load and without faults gives the cost of a live event. */
@@ -209,232 +252,157 @@ final class SimulatedRun {
         long startEventCount = traffic.getLiveEventCount();
         simulation.runFor(millis);
         long eventCount = traffic.getLiveEventCount() - startEventCount;
-        if (eventCount > 0 && traffic.getPhase() == SimulatedTraffic.Phase.NORMAL && !report.has("per_live_event")) {
+        if (eventCount > 0
+                && traffic.latencies.getPhase() == LatencyRecorder.Phase.NORMAL
+                && !report.has("per_live_event")) {
             report.putObject("per_live_event")
                     .put("frames", (frameCount - startFrameCount) / eventCount)
                     .put("bytes", (network.countBytes(servers, servers) - startBytes) / eventCount);
         }
     }
 
-    private void applyCut(Step.Cut cut) {
-        List<List<SimulatedServer>> groups =
-                cut.groups().stream().map(this::selectServers).toList();
-        List<List<SimulatedServer>> oldGroups =
-                cutGroups.stream().map(this::selectServers).toList();
-        oldGroups.forEach(first -> oldGroups.stream()
-                .filter(second -> !second.equals(first))
-                .forEach(second -> network.healNetwork(first, second)));
-        for (int second = 1; second < groups.size(); second++) {
-            for (int first = 0; first < second; first++) {
-                network.blockPair(groups.get(first), groups.get(second));
-                if (!cut.oneWay()) {
-                    network.blockPair(groups.get(second), groups.get(first));
-                }
-            }
-        }
-        changeTopology(traffic.getTopology().withCut(cut.groups()));
-        cutGroups = cut.groups();
+    private void blockFlow(Flow flow) {
+        blockedFlows.addAll(List.of(flow, flow.reverse()));
+        dropFlows(blockedFlows);
+        changeTopology(traffic.getTopology().withBlock(flow.sources(), flow.destinations()), true);
     }
 
-    private void applyFault(Step.Action action, Set<Integer> indexes) {
-        for (SimulatedServer server : selectServers(indexes)) {
-            switch (action) {
-                case KILL -> server.kill();
-                case START -> {
+    private void dropFlows(List<Flow> flows) {
+        flows.forEach(flow -> network.blockPair(
+                simulation.selectServers(flow.sources()), simulation.selectServers(flow.destinations())));
+    }
+
+    private void interruptTransfer(Step.Interrupt step) {
+        long startMillis = simulation.getNowMillis();
+        TransferSearch search =
+                new TransferSearch(step, dividedTopology, traffic.getTopology(), network.countBytesByPair());
+        Set<Integer> servers = null;
+        while (servers == null) {
+            simulation.runFor(TransferSearch.POLL_INTERVAL_MILLIS);
+            servers =
+                    search.findServers(network.countBytesByPair(), (simulation.getNowMillis() - startMillis) / 1000.0);
+        }
+        report.put("interrupted", "servers " + servers + " after " + (simulation.getNowMillis() - startMillis) + " ms");
+        applyFault(new Step.ServerFault(step.action(), servers, false));
+    }
+
+    /** As on real servers, a start skips those that run, and a signal those that do not. */
+    private void applyFault(Step.ServerFault fault) {
+        Set<Integer> indexes = fault.servers();
+        List<SimulatedServer> servers = simulation.selectServers(indexes);
+        List<SimulatedServer> runningServers =
+                servers.stream().filter(SimulatedServer::isRunning).toList();
+        switch (fault.action()) {
+            case KILL -> {
+                runningServers.forEach(fault.losesPower() ? SimulatedServer::cutPower : SimulatedServer::kill);
+                changeTopology(traffic.getTopology().withKilled(indexes, true), false);
+            }
+            case START -> {
+                servers.stream().filter(server -> !server.isRunning()).forEach(server -> {
                     server.start();
                     traffic.watchDeliveries(server);
-                }
-                case PAUSE, RESUME -> server.getProcess().setPaused(action == Step.Action.PAUSE);
-                case SNAPSHOT_DISK -> snapshots.put(server.getIndex(), server.takeSnapshot());
-                case RESTORE_DISK -> server.restoreDisk(requireNonNull(snapshots.get(server.getIndex())));
-                case WIPE_DISK -> server.wipeDisk();
+                });
+                changeTopology(traffic.getTopology().withKilled(indexes, false), false);
+            }
+            case PAUSE, RESUME -> {
+                boolean isPaused = fault.action() == Step.Action.PAUSE;
+                runningServers.forEach(server -> server.getProcess().setPaused(isPaused));
+                changeTopology(traffic.getTopology().withPaused(indexes, isPaused), false);
+            }
+            case SNAPSHOT_DISK -> servers.forEach(server -> snapshots.put(server.getIndex(), server.takeSnapshot()));
+            case RESTORE_DISK ->
+                servers.forEach(server -> server.restoreDisk(requireNonNull(snapshots.get(server.getIndex()))));
+            case WIPE_DISK -> servers.forEach(SimulatedServer::wipeDisk);
+        }
+    }
+
+    /** The first reconnection since the last await starts the byte counts. */
+    private void changeTopology(Topology topology, boolean addsDrops) {
+        if (topology.hasLinkAbsentFrom(traffic.getTopology())) {
+            dividedTopology = traffic.getTopology();
+            if (boundary == null) {
+                Collection<Set<Integer>> groups = scenario.links().isEmpty()
+                        ? cutGroups
+                        : scenario.cluster().sites.values();
+                boundary = new SimulatedBoundary(
+                        network, groups.stream().map(simulation::selectServers).toList());
+                initialLinkBytes = countLinkBytes();
             }
         }
-        switch (action) {
-            case KILL -> traffic.changeTopology(traffic.getTopology().withKilled(indexes, true));
-            case PAUSE -> traffic.changeTopology(traffic.getTopology().withPaused(indexes, true));
-            case START -> changeTopology(traffic.getTopology().withKilled(indexes, false));
-            case RESUME -> changeTopology(traffic.getTopology().withPaused(indexes, false));
-            default -> {}
+        traffic.changeTopology(topology, addsDrops);
+        if (convergence != null) {
+            convergence.updateGroups();
         }
     }
 
-    /** Restarts the clock of the next await. The first reconnection since the last await starts the byte counts. */
-    private void changeTopology(Topology topology) {
-        if (boundary == null && topology.hasLinkAbsentFrom(traffic.getTopology())) {
-            Collection<Set<Integer>> groups = scenario.links().isEmpty()
-                    ? cutGroups
-                    : scenario.cluster().sites.values();
-            boundary = new SimulatedBoundary(
-                    network, groups.stream().map(this::selectServers).toList());
-        }
-        traffic.changeTopology(topology);
-        startClock();
-    }
-
-    private void startClock() {
-        clockStartMillis = simulation.getNowMillis();
-        chainEndsByRoom =
-                scenario.population().rooms().stream().map(this::listChainEnds).toList();
-    }
-
-    private List<ChainEnd> listChainEnds(Population.Room room) {
-        List<ChainEnd> chainEnds = new ArrayList<>();
-        for (SimulatedServer server : selectServers(room.servers())) {
-            ServerKey key = server.getIdentity().certificate().key();
-            if (server.isRunning()) {
-                chainEnds.add(new ChainEnd(server.getIndex(), key, getHeadSequence(server, room, key)));
-            }
-        }
-        return chainEnds;
-    }
-
-    private int getHeadSequence(SimulatedServer server, Population.Room room, ServerKey key) {
-        Room storedRoom = server.findRoom(traffic.getRoomId(room));
-        Origin origin = storedRoom == null ? null : storedRoom.getChains().findOrigin(key);
-        return origin == null ? 0 : origin.getLatestBranch().getHeadSequence();
-    }
-
-    private List<Expectation> listExpectations() {
-        List<Expectation> expectations = new ArrayList<>();
-        for (Population.Room room : scenario.population().rooms()) {
-            for (List<Integer> group : traffic.getTopology().findGroups(room.servers())) {
-                List<ChainEnd> chainEnds = chainEndsByRoom.get(room.index()).stream()
-                        .filter(chainEnd -> group.contains(chainEnd.server))
-                        .toList();
-                group.forEach(server -> expectations.add(new Expectation(server, room, new ArrayDeque<>(chainEnds))));
-            }
-        }
-        return expectations;
-    }
-
-    private boolean isMet(Expectation expectation) {
-        if (!traffic.getTopology().isRunning(expectation.server)) {
-            return true;
-        }
-        SimulatedServer server = simulation.getServer(expectation.server);
-        ArrayDeque<ChainEnd> chainEnds = expectation.chainEnds;
-        while (!chainEnds.isEmpty()
-                && getHeadSequence(server, expectation.room, chainEnds.element().key) >= chainEnds.element().sequence) {
-            chainEnds.remove();
-        }
-        return chainEnds.isEmpty();
-    }
-
-    private void awaitConvergence(long timeoutMillis) {
-        if (clockStartMillis < 0) {
-            startClock();
-        }
-        ObjectNode await = awaits.addObject();
-        List<Expectation> expectations = listExpectations();
+    private void awaitConvergence(int index, long timeoutMillis) {
+        SimulatedConvergence clock =
+                convergence != null ? convergence : new SimulatedConvergence(simulation, traffic, scenario);
+        convergence = clock;
+        long stepStartMillis = simulation.getNowMillis();
+        boolean timedOut = true;
         try {
-            simulation.runUntil(
-                    () -> {
-                        interruptTransfer(await);
-                        double seconds = (simulation.getNowMillis() - clockStartMillis) / 1000.0;
-                        await.put("seconds", seconds);
-                        if (expectations.stream()
-                                .anyMatch(pending -> !filledClasses.contains(pending.room.className()))) {
-                            await.put("small_rooms_seconds", seconds);
-                        }
-                        expectations.removeIf(this::isMet);
-                        return expectations.isEmpty();
-                    },
-                    timeoutMillis,
-                    () -> "server " + expectations.getFirst().server + " lacks events of room "
-                            + expectations.getFirst().room.index());
+            simulation.runUntil(clock::isConverged, timeoutMillis, clock::describeMissingEvents);
+            if (!loadRunning) {
+                traffic.awaitEqualTips(timeoutMillis);
+            }
+            timedOut = false;
         } finally {
-            reportBoundary(await);
+            reportAwait(
+                    clock,
+                    new HealReport(
+                            index,
+                            Math.max(clock.getSeconds(), (simulation.getNowMillis() - stepStartMillis) / 1000.0),
+                            timedOut,
+                            clock.getServerSeconds(),
+                            traffic.gapMeter.takeGap(links),
+                            links,
+                            Math.max(0, linkChangeMillis - clock.getStartMillis()) / 1000.0,
+                            boundary == null
+                                    ? Map.of()
+                                    : ByteCounts.subtractCounts(countLinkBytes(), initialLinkBytes)));
         }
-        if (!loadRunning) {
-            traffic.awaitEqualTips(timeoutMillis);
-        }
-        traffic.endHealPhase();
+        traffic.latencies.finishHeal();
         boundary = null;
-        clockStartMillis = -1;
+        convergence = null;
     }
 
-    private void interruptTransfer(ObjectNode await) {
-        if (options.interruption == Interruption.NONE || boundary == null || await.has("interrupted")) {
-            return;
-        }
-        boundary.findTransfers(interruptBytes).stream().findFirst().ifPresent(transfer -> {
-            SimulatedServer server = switch (options.interruption) {
-                case KILL_FETCHER, PAUSE_FETCHER -> transfer.fetcher();
-                default -> transfer.source();
-            };
-            Step.Action action = switch (options.interruption) {
-                case KILL_FETCHER, KILL_SOURCE -> Step.Action.KILL;
-                default -> Step.Action.PAUSE;
-            };
-            await.put("interrupted", server + " after " + (simulation.getNowMillis() - clockStartMillis) + " ms");
-            simulation.writeTrace(() -> action + " " + server);
-            applyFault(action, Set.of(server.getIndex()));
-        });
-    }
-
-    private void reportBoundary(ObjectNode await) {
-        GapMeter.Gap gap = traffic.gapMeter.takeGap();
+    private void reportAwait(SimulatedConvergence clock, HealReport heal) {
+        ObjectNode await = awaits.addObject()
+                .put("seconds", heal.seconds())
+                .put("small_rooms_seconds", clock.getSmallRoomsSeconds());
+        heal.putFigures(await);
+        heal.describeLateConvergence().ifPresent(message -> report.put("failure", "P4: " + message));
         if (boundary != null) {
             long byteCount = boundary.countBytes();
             await.put("bytes", byteCount)
-                    .put("copies", RunReport.roundValue((double) byteCount / gap.getCopyBytes()))
-                    .put("over_permitted", RunReport.roundValue(byteCount / gap.getPermittedBytes()))
+                    .put(
+                            "copies",
+                            RunReport.roundValue((double) byteCount / heal.gap().getCopyBytes()))
+                    .put(
+                            "over_permitted",
+                            RunReport.roundValue(byteCount / heal.gap().getPermittedBytes()))
                     .put("dials", boundary.countDials())
                     .put("handshakes", boundary.countHandshakes())
                     .put(
                             "large_transfers",
-                            boundary.findTransfers(interruptBytes).size());
+                            boundary.findTransfers(largeTransferBytes).size());
             boundary.getFrameBytesByType().forEach(await.putObject("frame_bytes")::put);
         }
     }
 
-    private void measureIdleTraffic() {
-        traffic.setLoad(0);
-        simulation.runFor(SETTLE_MILLIS);
-        List<SimulatedServer> servers = simulation.getServers();
-        long[] bytes = servers.stream().mapToLong(this::countServerBytes).toArray();
-        simulation.runFor(IDLE_MILLIS);
-        Map<String, IntArrayList> rates = new TreeMap<>();
-        for (SimulatedServer server : servers) {
-            rates.computeIfAbsent(
-                            scenario.cluster().metered.contains(server.getIndex())
-                                    ? "idle_metered_bit_s"
-                                    : "idle_bit_s",
-                            _ -> new IntArrayList())
-                    .add((int) ((countServerBytes(server) - bytes[server.getIndex()]) * 8000 / IDLE_MILLIS));
-        }
-        rates.forEach(this::reportDistribution);
-    }
-
-    private IntArrayList countConnections() {
-        return IntArrayList.toList(simulation.getServers().stream()
-                .mapToInt(server -> !server.isRunning()
-                        ? 0
-                        : (int) server.getNode().getPeerStatuses().stream()
-                                .filter(PeerStatus::connected)
-                                .count()));
-    }
-
-    private void reportDistribution(String name, IntArrayList values) {
-        values.sort(null);
-        report.putObject(name)
-                .put("median", values.getInt(values.size() / 2))
-                .put("max", values.getInt(values.size() - 1));
-    }
-
-    /** Returns the bytes that {@code server} has sent, even into a cut, and received. */
-    private long countServerBytes(SimulatedServer server) {
-        return network.countBytes(List.of(server), simulation.getServers())
-                + network.countDroppedBytes(List.of(server), simulation.getServers())
-                + network.countBytes(simulation.getServers(), List.of(server));
+    private Map<Integer, Long> countLinkBytes() {
+        Map<Integer, Long> bytes = new HashMap<>();
+        links.listFlows()
+                .forEach(flow -> bytes.put(
+                        bytes.size(),
+                        network.countBytes(
+                                simulation.selectServers(flow.sources()),
+                                simulation.selectServers(flow.destinations()))));
+        return bytes;
     }
 
     private List<SimulatedServer> selectSite(String site) {
-        return selectServers(requireNonNull(scenario.cluster().sites.get(site)));
-    }
-
-    private List<SimulatedServer> selectServers(Collection<Integer> indexes) {
-        return indexes.stream().sorted().map(simulation::getServer).toList();
+        return simulation.selectServers(requireNonNull(scenario.cluster().sites.get(site)));
     }
 }

@@ -1,21 +1,20 @@
 package org.dunmore.weft.lab.scenario;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.HdrHistogram.Histogram;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.lab.load.GapMeter;
+import org.dunmore.weft.lab.load.LatencyRecorder;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Topology;
@@ -32,20 +31,11 @@ final class SimulatedTraffic {
     private static final int FILL_RUN_LENGTH = 100;
 
     private static final long SETUP_TIMEOUT_MILLIS = 600_000;
-    private static final long FIRST_SPLIT_MILLIS = 5000;
 
-    enum Phase {
-        NORMAL,
-        SPLIT_FIRST_SECONDS,
-        SPLIT,
-        HEAL
-    }
-
-    /** {@code topologyIndex} is the oldest topology in which a receiver must be linked to {@code origin}. */
-    private record LiveEvent(int origin, long sentMillis, Phase phase, int topologyIndex) {}
+    private record LiveEvent(int origin, long sentMicros) {}
 
     final GapMeter gapMeter;
-    final Map<Phase, Histogram> deliveryMillis = new EnumMap<>(Phase.class);
+    final LatencyRecorder latencies;
 
     private final Simulation simulation;
     private final Population population;
@@ -53,10 +43,9 @@ final class SimulatedTraffic {
     private final WeightedSampler roomSampler;
     private final List<WeightedSampler> senderSamplers;
     private final List<RoomId> roomIds = new ArrayList<>();
-    private final List<Topology> topologies = new ArrayList<>();
+
     private final Map<EventId, LiveEvent> liveEvents = new HashMap<>();
-    private int healedTopologyIndex = -1;
-    private long splitMillis;
+    private Topology topology;
     private int loadGeneration;
     private long liveEventCount;
 
@@ -72,10 +61,8 @@ final class SimulatedTraffic {
                 .map(room ->
                         new WeightedSampler(room.users().size(), rank -> Math.pow(rank + 1, -traffic.senderZipf())))
                 .toList();
-        topologies.add(new Topology(population));
-        for (Phase phase : Phase.values()) {
-            deliveryMillis.put(phase, new Histogram(3));
-        }
+        topology = new Topology(population);
+        latencies = new LatencyRecorder(this::getNowMicros, topology);
     }
 
     RoomId getRoomId(Population.Room room) {
@@ -83,36 +70,29 @@ final class SimulatedTraffic {
     }
 
     Topology getTopology() {
-        return topologies.getLast();
+        return topology;
     }
 
     long getLiveEventCount() {
         return liveEventCount;
     }
 
-    Phase getPhase() {
-        if (healedTopologyIndex >= 0) {
-            return Phase.HEAL;
-        }
-        if (!getTopology().hasDrops()) {
-            return Phase.NORMAL;
-        }
-        return simulation.getNowMillis() - splitMillis < FIRST_SPLIT_MILLIS ? Phase.SPLIT_FIRST_SECONDS : Phase.SPLIT;
+    /** {@code addsDrops} is true for a cut or a block. */
+    void changeTopology(Topology next, boolean addsDrops) {
+        topology = next;
+        latencies.changeTopology(next, addsDrops);
+        gapMeter.changeTopology(next);
     }
 
-    void changeTopology(Topology topology) {
-        if (topology.hasLinkAbsentFrom(getTopology()) && healedTopologyIndex < 0) {
-            healedTopologyIndex = topologies.size() - 1;
-        }
-        if (!getTopology().hasDrops()) {
-            splitMillis = simulation.getNowMillis();
-        }
-        topologies.add(topology);
-        gapMeter.changeTopology(topology);
-    }
-
-    void endHealPhase() {
-        healedTopologyIndex = -1;
+    /** Joins a second user of {@code server} to {@code room}, and has the creator ban that user. */
+    void banUserOf(Population.Room room, int server) {
+        SimulatedUser user = simulation.getServer(server).getUser("u1");
+        EventId joinId = simulation.awaitResult(user.joinRoom(getRoomId(room)));
+        simulation.runUntil(
+                () -> simulation.getServer(room.creator()).hasEvent(getRoomId(room), joinId),
+                SETUP_TIMEOUT_MILLIS,
+                () -> "the creator lacks the join of " + user);
+        var _ = simulation.getUser(room.creator()).setMembership(getRoomId(room), user, "ban");
     }
 
     void createRooms() {
@@ -155,11 +135,13 @@ final class SimulatedTraffic {
         rooms.addAppendListener(room -> {
             for (int position = lengths.getOrDefault(room.getId(), 0); position < room.getLength(); position++) {
                 LiveEvent event = liveEvents.get(room.getEvent(position).getId());
-                if (event != null
-                        && topologies.subList(event.topologyIndex, topologies.size()).stream()
-                                .allMatch(topology -> topology.isLinked(event.origin, server.getIndex()))) {
-                    requireNonNull(deliveryMillis.get(event.phase))
-                            .recordValue(simulation.getNowMillis() - event.sentMillis);
+                if (event != null) {
+                    latencies.recordLatency(
+                            LatencyRecorder.Metric.DELIVERY,
+                            event.origin,
+                            server.getIndex(),
+                            event.sentMicros,
+                            getNowMicros());
                 }
             }
             lengths.put(room.getId(), room.getLength());
@@ -173,7 +155,8 @@ final class SimulatedTraffic {
         }
     }
 
-    void fillRooms(Step.Fill fill, int messageCount) {
+    /** Sends the text of {@code messageCount} messages, {@code bodiesPerEvent} of them in each event. */
+    void fillRooms(Step.Fill fill, int messageCount, int bodiesPerEvent) {
         List<Population.Room> rooms = population.rooms().stream()
                 .filter(room -> room.className().equals(fill.roomClass())
                         && room.servers().stream()
@@ -187,10 +170,10 @@ final class SimulatedTraffic {
             Population.Room room = rooms.get(simulation.getRandom().nextInt(rooms.size()));
             int server = drawSender(room);
             if (fill.servers().contains(server) && canSend(server)) {
-                int count = Math.min(FILL_RUN_LENGTH, messageCount - sentCount);
-                simulation.awaitResult(sendMessages(room, server, count));
-                simulation.runFor(Math.round(count * 1000 / fill.rate()));
-                sentCount += count;
+                int count = Math.min(FILL_RUN_LENGTH, Math.ceilDiv(messageCount - sentCount, bodiesPerEvent));
+                simulation.awaitResult(sendMessages(room, server, count, bodiesPerEvent));
+                simulation.runFor(Math.round(1000.0 * count * bodiesPerEvent / fill.rate()));
+                sentCount += count * bodiesPerEvent;
             }
         }
     }
@@ -208,11 +191,14 @@ final class SimulatedTraffic {
         Population.Room room = population.rooms().get(roomSampler.drawIndex(simulation.getRandom()));
         int server = drawSender(room);
         if (canSend(server)) {
-            int topologyIndex = healedTopologyIndex >= 0 ? healedTopologyIndex : topologies.size() - 1;
-            LiveEvent event = new LiveEvent(server, simulation.getNowMillis(), getPhase(), topologyIndex);
+            LiveEvent event = new LiveEvent(server, getNowMicros());
             liveEventCount++;
-            var _ = sendMessages(room, server, 1).thenAccept(eventId -> liveEvents.put(eventId, event));
+            var _ = sendMessages(room, server, 1, 1).thenAccept(eventId -> liveEvents.put(eventId, event));
         }
+    }
+
+    private long getNowMicros() {
+        return simulation.getNowMillis() * 1000;
     }
 
     private boolean canSend(int server) {
@@ -224,11 +210,13 @@ final class SimulatedTraffic {
                 room.users().get(senderSamplers.get(room.index()).drawIndex(simulation.getRandom())));
     }
 
-    private CompletableFuture<EventId> sendMessages(Population.Room room, int server, int count) {
+    private CompletableFuture<EventId> sendMessages(Population.Room room, int server, int count, int bodiesPerEvent) {
         SimulatedUser user = simulation.getUser(server);
         List<EventBody> bodies = new ArrayList<>();
         while (bodies.size() < count) {
-            String body = text.generateBody(simulation.getRandom());
+            String body = Stream.generate(() -> text.generateBody(simulation.getRandom()))
+                    .limit(bodiesPerEvent)
+                    .collect(Collectors.joining(" "));
             gapMeter.recordEvent(room.index(), server, body);
             bodies.add(user.createBody(
                     EventTypes.MESSAGE,

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.scenario;
 
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.lab.network.Link;
 
 /** One step of a scenario. */
 sealed interface Step {
@@ -16,12 +17,25 @@ sealed interface Step {
 
     record Heal() implements Step {}
 
+    record ChangeLink(Link link) implements Step {}
+
+    /** {@code action} is a kill or a pause. It stops the sending end of a transfer if {@code stopsSource}, else the other. */
+    record Interrupt(Action action, boolean stopsSource, long afterBytes, double timeoutSeconds) implements Step {}
+
     record Fill(String roomClass, Set<Integer> servers, int messageCount, double rate) implements Step {}
 
     /** {@code losesPower} is true only for a kill. */
     record ServerFault(Action action, Set<Integer> servers, boolean losesPower) implements Step {}
 
     record AwaitConvergence(double timeoutSeconds) implements Step {}
+
+    /** Returns whether this step restarts the clock of the next await. */
+    default boolean restartsClock() {
+        return this instanceof Cut
+                || this instanceof Heal
+                || (this instanceof ServerFault fault
+                        && (fault.action == Action.START || fault.action == Action.RESUME));
+    }
 
     enum Action {
         KILL,

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.dunmore.weft.lab.cluster.Cluster;
 import org.dunmore.weft.lab.load.Accounts;
+import org.dunmore.weft.lab.load.Gap;
 import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.load.LatencyRecorder;
 import org.dunmore.weft.lab.load.Population;
@@ -26,6 +28,9 @@ import org.dunmore.weft.lab.load.Tasks;
 import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.load.TrafficGenerator;
 import org.dunmore.weft.lab.matrix.MatrixClient;
+import org.dunmore.weft.lab.network.Link;
+import org.dunmore.weft.lab.network.LinkTable;
+import org.dunmore.weft.lab.network.Network;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -57,14 +62,21 @@ final class StepExecutor {
     private final Set<Integer> replacedDisks = new HashSet<>();
     private final List<Runnable> fillWaiters = new ArrayList<>();
     private final StepLatencies stepLatencies;
+    private final CrossingBytes crossingBytes;
     private Topology topology;
+
+    /** The topology before the last reconnection. */
+    private Topology dividedTopology;
+
+    private LinkTable links;
+    private long linkChangeMicros;
+
+    /** The convergence that a wait or fill has seen since {@link #healClock} started. */
+    private ConvergenceWaiter.@Nullable Result earlyResult;
+
     private @Nullable HealClock healClock;
     private long lastCutOrHealMicros;
 
-    /** Whether a heal since the previous await is still in force, so that its bytes count. */
-    private boolean isCountingCutBytes;
-
-    private long earlierContactBytes;
     private boolean isConverged;
 
     StepExecutor(RunContext context, Clients clients, RunReport report) {
@@ -75,6 +87,9 @@ final class StepExecutor {
         clock = context.clock();
         stepLatencies = new StepLatencies(clients.latencies);
         topology = new Topology(context.scenario().population());
+        dividedTopology = topology;
+        links = context.scenario().createLinkTable();
+        crossingBytes = new CrossingBytes(cluster);
     }
 
     Topology getTopology() {
@@ -97,14 +112,14 @@ final class StepExecutor {
     /** Runs the steps until the last, or until an await times out. */
     void executeSteps(boolean runsFillsConcurrently) throws IOException {
         List<Step> steps = context.scenario().steps();
-        int lastZeroLoadIndex = steps.lastIndexOf(new Step.Load(0));
+        cluster.getNetwork().addFlowCounters(links.listFlows());
         long startMicros = context.hosts().awaitBarrier();
         startAttacks();
         boolean hasTimedOut = false;
         for (int index = 0; index < steps.size() && !hasTimedOut; index++) {
             JsonNode source = context.scenario().getStepSource(index);
             context.printProgress("step " + index + ": " + source);
-            if (index == lastZeroLoadIndex) {
+            if (index == context.scenario().findAttackEndIndex()) {
                 stopAttacks();
             }
             isConverged = false;
@@ -114,10 +129,13 @@ final class StepExecutor {
                 case Step.Cut cut -> cutNetwork(cut);
                 case Step.Block block -> blockPairs(block);
                 case Step.Heal _ -> healNetwork();
+                case Step.ChangeLink change -> changeLink(change.link(), startMicros);
+                case Step.Interrupt interrupt -> interruptTransfer(interrupt, startMicros);
                 case Step.Fill fill -> {
                     startFill(fill);
                     boolean isNextStepFill = index + 1 < steps.size() && steps.get(index + 1) instanceof Step.Fill;
                     if (!runsFillsConcurrently || !isNextStepFill) {
+                        observeConvergence(index, fill.messageCount() / fill.rate());
                         awaitFills();
                     }
                 }
@@ -172,10 +190,12 @@ final class StepExecutor {
     private void waitSeconds(int index, double seconds) throws IOException {
         long endMicros = clock.getMicros() + Math.round(seconds * 1e6);
         if (clients.traffic.isLoadRunning() || seconds == 0) {
+            observeConvergence(index, seconds);
             clock.sleepUntil(endMicros);
             return;
         }
         Map<Integer, Long> bytesBefore = cluster.readFederationBytes();
+        observeConvergence(index, seconds);
         clock.sleepUntil(endMicros);
         Map<Integer, Long> bytesAfter = cluster.readFederationBytes();
         List<Double> rates = new ArrayList<>();
@@ -194,15 +214,63 @@ final class StepExecutor {
                 context.hosts().gatherElements(meteredRates, Double[].class));
     }
 
+    /**
+     * Polls the servers for up to {@code seconds} of a step that ends after the least target of the next await. That
+     * await could not tell by itself whether they had converged in time.
+     */
+    private void observeConvergence(int index, double seconds) throws IOException {
+        if (healClock == null || earlyResult != null || !context.scenario().isClockAwaited(index)) {
+            return;
+        }
+        long clockStartMicros = gatherStartMicros(healClock);
+        long endMicros = context.hosts().awaitBarrier() + Math.round(seconds * 1e6);
+        if (convertToSeconds(endMicros - clockStartMicros) > HealReport.MIN_TARGET_SECONDS) {
+            ConvergenceWaiter.Result result =
+                    createWaiter(clockStartMicros, endMicros).awaitServers(false);
+            earlyResult = result.problems().isEmpty() ? result : null;
+        }
+    }
+
+    private long gatherStartMicros(HealClock started) throws IOException {
+        return Collections.min(context.hosts().gatherValues(started.startMicros, Long.class));
+    }
+
+    private ConvergenceWaiter createWaiter(long boundaryMicros, long deadlineMicros) {
+        return new ConvergenceWaiter(
+                context,
+                clients.ledger,
+                clients.syncClients,
+                new ConvergenceWaiter.Goal(topology, boundaryMicros, replacedDisks, deadlineMicros));
+    }
+
+    private void changeLink(Link link, long stepStartMicros) throws IOException {
+        cluster.getNetwork().changeLink(link);
+        links = links.withLink(link);
+        linkChangeMicros = stepStartMicros;
+    }
+
+    private void interruptTransfer(Step.Interrupt step, long stepStartMicros) throws IOException {
+        Network network = cluster.getNetwork();
+        TransferSearch search = new TransferSearch(step, dividedTopology, topology, network.readConnectionBytes());
+        Set<Integer> servers = null;
+        while (servers == null) {
+            clock.sleepMillis(TransferSearch.POLL_INTERVAL_MILLIS);
+            servers = search.findServers(
+                    network.readConnectionBytes(), convertToSeconds(clock.getMicros() - stepStartMicros));
+        }
+        context.printProgress("interrupting servers " + servers);
+        applyFault(new Step.ServerFault(step.action(), servers, false));
+    }
+
     private void cutNetwork(Step.Cut cut) throws IOException {
-        endContact();
-        restartHealClock();
+        crossingBytes.setContact(false);
         changeTopology(topology.withCut(cut.groups()), true);
+        restartHealClock();
         cluster.cutGroups(cut.groups(), cut.oneWay());
     }
 
     private void blockPairs(Step.Block block) throws IOException {
-        endContact();
+        crossingBytes.setContact(false);
         for (List<Set<Integer>> pair : block.pairs()) {
             changeTopology(topology.withBlock(pair.getFirst(), pair.getLast()), true);
             cluster.blockPair(pair.getFirst(), pair.getLast());
@@ -213,22 +281,12 @@ final class StepExecutor {
         if (context.hosts().isFirstHost()) {
             clock.sleepMillis(ThreadLocalRandom.current().nextInt(MAX_HEAL_JITTER_MILLIS));
         }
-        endContact();
-        isCountingCutBytes = true;
+        crossingBytes.setContact(true);
+        crossingBytes.startLinkCounts();
         context.hosts().awaitBarrier();
         changeTopology(topology.withoutDrops(), false);
         restartHealClock();
         cluster.healNetwork();
-    }
-
-    private void endContact() throws IOException {
-        saveCutBytes();
-        isCountingCutBytes = false;
-    }
-
-    /** Must precede a change of the firewall rules, which zeroes their counter. */
-    private void saveCutBytes() throws IOException {
-        earlierContactBytes += isCountingCutBytes ? cluster.readCutBytes() : 0;
     }
 
     private void startFill(Step.Fill fill) {
@@ -250,7 +308,7 @@ final class StepExecutor {
             case KILL -> {
                 changeTopology(topology.withKilled(servers, true), false);
                 if (fault.losesPower()) {
-                    saveCutBytes();
+                    crossingBytes.saveCutBytes();
                     cluster.powerOffServers(servers);
                     context.hosts().awaitBarrier();
                 }
@@ -261,9 +319,10 @@ final class StepExecutor {
                 cluster.pauseServers(servers);
             }
             case START -> {
+                crossingBytes.startLinkCounts();
                 restartHealClock();
                 if (cluster.isAnyPoweredOff(servers)) {
-                    saveCutBytes();
+                    crossingBytes.saveCutBytes();
                 }
                 cluster.startServers(servers);
                 recreateAccounts(servers);
@@ -311,7 +370,11 @@ final class StepExecutor {
         });
     }
 
-    private void changeTopology(Topology next, boolean addsDrops) {
+    private void changeTopology(Topology next, boolean addsDrops) throws IOException {
+        if (next.hasLinkAbsentFrom(topology)) {
+            dividedTopology = topology;
+            crossingBytes.startLinkCounts();
+        }
         topology = next;
         clients.latencies.changeTopology(next, addsDrops);
         clients.gapMeter.changeTopology(next);
@@ -321,6 +384,7 @@ final class StepExecutor {
         if (healClock != null) {
             healClock.meter.finishMeasurement();
         }
+        earlyResult = null;
         UsageMeter meter = new UsageMeter(context).startSampling();
         healClock = new HealClock(clock.getMicros(), meter);
         return healClock;
@@ -331,38 +395,24 @@ final class StepExecutor {
         HealClock started = healClock != null ? healClock : restartHealClock();
         healClock = null;
         boolean isIdle = !clients.traffic.isLoadRunning();
-        ConvergenceWaiter waiter = new ConvergenceWaiter(
-                context,
-                clients.ledger,
-                clients.syncClients,
-                new ConvergenceWaiter.Goal(
-                        topology,
-                        isIdle ? Long.MAX_VALUE : lastCutOrHealMicros,
-                        replacedDisks,
-                        stepStartMicros + Math.round(step.timeoutSeconds() * 1e6)));
+        ConvergenceWaiter waiter = createWaiter(
+                isIdle ? Long.MAX_VALUE : lastCutOrHealMicros,
+                stepStartMicros + Math.round(step.timeoutSeconds() * 1e6));
         ConvergenceWaiter.Result result = waiter.awaitServers(isIdle);
         context.printProgress("waited for the servers until %.3f s"
                 .formatted(convertToSeconds(result.endMicros() - started.startMicros)));
 
-        long cutBytes = isCountingCutBytes ? cluster.readCutBytes() : 0;
+        CrossingBytes.Counts byteCounts = crossingBytes.takeCounts();
         AwaitReport.HostFigures figures = new AwaitReport.HostFigures(
-                started.meter.finishMeasurement(),
-                clients.gapMeter.takeGap(),
-                cutBytes,
-                earlierContactBytes + cutBytes);
-        isCountingCutBytes = false;
-        earlierContactBytes = 0;
+                started.meter.finishMeasurement(), clients.gapMeter.takeGap(links), byteCounts);
         List<String> problems = result.problems().isEmpty() ? waiter.awaitClients() : result.problems();
         long clientsEndMicros = context.hosts().awaitBarrier();
         clients.latencies.finishHeal();
 
-        AwaitReport await = new AwaitReport(
-                index,
-                Collections.min(context.hosts().gatherValues(started.startMicros, Long.class)),
-                stepStartMicros,
-                result,
-                clientsEndMicros,
-                context.hosts().gatherValues(figures, AwaitReport.HostFigures.class));
+        long clockStartMicros = gatherStartMicros(started);
+        List<AwaitReport.HostFigures> hosts = context.hosts().gatherValues(figures, AwaitReport.HostFigures.class);
+        HealReport heal = judgeHeal(index, clockStartMicros, stepStartMicros, result, hosts);
+        AwaitReport await = new AwaitReport(heal, clockStartMicros, result, clientsEndMicros, hosts);
         report.addAwait(await);
         report.addViolations(
                 "timeout",
@@ -370,18 +420,44 @@ final class StepExecutor {
                         .map(problem -> "step " + index + " timed out: " + problem)
                         .toList());
         if (problems.isEmpty()) {
-            report.addViolations(
-                    "P4",
-                    await
-                            .describeLateConvergence(
-                                    context.scenario().links(),
-                                    context.scenario().cluster().sites)
-                            .stream()
-                            .toList());
-            context.printProgress("servers converged in %.3f s, clients caught up in %.3f s"
-                    .formatted(await.getSeconds(), convertToSeconds(clientsEndMicros - await.clockStartMicros())));
+            report.addViolations("P4", heal.describeLateConvergence().stream().toList());
+            context.printProgress(
+                    "servers converged in %.3f s (floor %.1f s, target %.1f s), clients caught up in %.3f s"
+                            .formatted(
+                                    await.getSeconds(),
+                                    heal.getFloorSeconds(),
+                                    heal.getTargetSeconds(),
+                                    convertToSeconds(clientsEndMicros - await.clockStartMicros())));
         }
         isConverged = isIdle && problems.isEmpty();
         return problems.isEmpty();
+    }
+
+    /** After an {@link #earlyResult}, the await covers only later events, whose time counts from the step's start. */
+    private HealReport judgeHeal(
+            int index,
+            long clockStartMicros,
+            long stepStartMicros,
+            ConvergenceWaiter.Result result,
+            List<AwaitReport.HostFigures> hosts) {
+        ConvergenceWaiter.Result firstResult = earlyResult != null ? earlyResult : result;
+        Map<Integer, Double> serverSeconds = new HashMap<>();
+        firstResult
+                .serverEndMicros()
+                .forEach((server, micros) -> serverSeconds.put(server, convertToSeconds(micros - clockStartMicros)));
+        return new HealReport(
+                index,
+                convertToSeconds(Math.max(
+                        firstResult.endMicros() - clockStartMicros,
+                        result.endMicros() - Math.max(clockStartMicros, stepStartMicros))),
+                !result.problems().isEmpty(),
+                serverSeconds,
+                hosts.stream()
+                        .map(AwaitReport.HostFigures::gap)
+                        .reduce(Gap::addHost)
+                        .orElseThrow(),
+                links,
+                convertToSeconds(Math.max(0, linkChangeMicros - clockStartMicros)),
+                ByteCounts.sumCounts(hosts.stream().map(host -> host.bytes().linkBytes())));
     }
 }

@@ -45,7 +45,7 @@ final class RandomRun {
         RandomAttack attack = new RandomAttack(simulation);
 
         simulation.addFrameListener(peerChecker);
-        repeatCheck(peerChecker::checkSuspensions);
+        simulation.repeatAction(CHECK_INTERVAL_MILLIS, peerChecker::checkSuspensions);
         simulation.startServers();
         simulation.runFor(random.nextInt(4000));
         RoomId firstRoomId = workload.createRooms();
@@ -79,11 +79,6 @@ final class RandomRun {
                 faults.getFaultCount(),
                 simulation.getNowMillis(),
                 convergenceMillis);
-    }
-
-    private void repeatCheck(Runnable check) {
-        check.run();
-        simulation.scheduleAction(CHECK_INTERVAL_MILLIS, () -> repeatCheck(check));
     }
 
     private void scheduleRandomly(int count, int durationMillis, Runnable action) {

@@ -31,6 +31,7 @@ public final class ServerProcess implements TimeSource {
     private record SyncWaiter(long writeCount, Runnable action) {}
 
     final SimulatedDisk disk;
+    final SimulatedCpu cpu;
 
     private final Simulation simulation;
     private final EventQueue queue;
@@ -62,12 +63,14 @@ public final class ServerProcess implements TimeSource {
         identity = server.getIdentity();
         random = simulation.getRandom().split();
         startMillis = queue.getNowMillis();
-        disk = new SimulatedDisk(store);
+        cpu = new SimulatedCpu(queue, server.getCpuCostFactor());
+        disk = new SimulatedDisk(store, cpu);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         views = new ViewRegistry(disk, node.getRooms());
         node.startEraser(views::getView);
         initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
         protocol = node;
+        node.getRooms().addAppendListener(_ -> cpu.chargeAppend());
     }
 
     public SimulatedServer getServer() {
@@ -233,12 +236,13 @@ public final class ServerProcess implements TimeSource {
     private void requestPoll(long delayMicros) {
         if (!pollRequested) {
             pollRequested = true;
-            queue.scheduleAction(delayMicros, () -> executeTask(this::pollProtocol));
+            queue.scheduleAction(Math.max(delayMicros, cpu.getBacklogMicros()), () -> executeTask(this::pollProtocol));
         }
     }
 
     private void pollProtocol() {
         pollRequested = false;
+        cpu.chargePoll();
         long writeCount = disk.getWriteCount();
         long delayMillis = protocol.poll();
         List<Effect> effects = protocol.drainEffects();

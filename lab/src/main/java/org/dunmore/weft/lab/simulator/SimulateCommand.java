@@ -6,12 +6,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -25,7 +20,6 @@ import picocli.CommandLine.Option;
         name = "simulate",
         description = "Runs servers under random faults in simulated time, and checks the promises.")
 public final class SimulateCommand implements Callable<Integer> {
-    private static final Pattern SEED_RANGE = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
 
     private static final class Selection {
         @Option(names = "--seed", paramLabel = "N", description = "Replay one seed, and print its requests and faults.")
@@ -62,7 +56,9 @@ public final class SimulateCommand implements Callable<Integer> {
         if (selection.range == null) {
             replaySeed(selection.seed);
         } else {
-            runSeeds(selection.range);
+            SeedRange.parseRange(selection.range).runSeeds(threadCount, seed -> {
+                var _ = runSeed(seed, RandomRun::new);
+            });
         }
         System.out.printf(
                 Locale.ROOT,
@@ -90,27 +86,6 @@ public final class SimulateCommand implements Callable<Integer> {
                     .forEach(server -> traceLogs(simulation, server));
             failure.printStackTrace(System.out);
         });
-    }
-
-    private void runSeeds(String range) {
-        Matcher matcher = SEED_RANGE.matcher(range);
-        if (!matcher.matches() || Long.parseLong(matcher.group(1)) > Long.parseLong(matcher.group(2))) {
-            throw new IllegalArgumentException("--seeds is '" + range + "', expected A-B with A at most B");
-        }
-        if (threadCount < 1) {
-            throw new IllegalArgumentException("--threads is " + threadCount + ", expected at least 1");
-        }
-        AtomicLong nextSeed = new AtomicLong(Long.parseLong(matcher.group(1)));
-        long lastSeed = Long.parseLong(matcher.group(2));
-        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-            for (int index = 0; index < threadCount; index++) {
-                executor.execute(() -> {
-                    for (long seed = nextSeed.getAndIncrement(); seed <= lastSeed; seed = nextSeed.getAndIncrement()) {
-                        var _ = runSeed(seed, RandomRun::new);
-                    }
-                });
-            }
-        }
     }
 
     private Optional<Throwable> runSeed(long seed, LongFunction<RandomRun> runFactory) {

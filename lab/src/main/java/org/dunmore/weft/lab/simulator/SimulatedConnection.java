@@ -66,6 +66,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
     }
 
     void flush() {
+        process.cpu.chargeFlush(unflushedBytes);
         unflushedBytes = 0;
         socket.flush();
     }
@@ -94,7 +95,10 @@ final class SimulatedConnection implements TcpSocket.Listener {
     public void onRecord(Object payload) {
         deliverInput(protocol -> {
             switch (payload) {
-                case byte[] frame -> protocol.onFrame(id, frame);
+                case byte[] frame -> {
+                    process.cpu.chargeReceivedFrame(frame.length);
+                    protocol.onFrame(id, frame);
+                }
                 case ServerCertificate certificate -> finishHandshake(protocol, certificate);
                 default -> writeHandshake(process.getIdentity().certificate(), SERVER_FLIGHT_BYTES);
             }
@@ -127,6 +131,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
 
     private void finishHandshake(Protocol protocol, ServerCertificate certificate) {
         secured = true;
+        process.cpu.chargeHandshake();
         if (outbound) {
             writeHandshake(process.getIdentity().certificate(), CLIENT_FLIGHT_BYTES);
             protocol.onSecured(id, certificate);

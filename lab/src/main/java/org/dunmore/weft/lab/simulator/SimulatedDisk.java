@@ -11,11 +11,13 @@ final class SimulatedDisk implements KeyValueStore {
     private record Undo(long taskNumber, byte[] key, byte @Nullable [] oldValue) {}
 
     private final MemoryStore store;
+    private final SimulatedCpu cpu;
     private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
     private long taskNumber;
     private long writeCount;
 
-    SimulatedDisk(MemoryStore store) {
+    SimulatedDisk(MemoryStore store, SimulatedCpu cpu) {
+        this.cpu = cpu;
         this.store = store;
     }
 
@@ -66,6 +68,7 @@ final class SimulatedDisk implements KeyValueStore {
     public void put(byte[] key, byte[] value) {
         recordWrite(key);
         store.put(key, value);
+        cpu.chargeStoredBytes(value.length);
     }
 
     @Override

@@ -1,12 +1,14 @@
 package org.dunmore.weft.lab.simulator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.network.LinkQueue;
+import org.dunmore.weft.lab.network.ServerPair;
 import org.jspecify.annotations.Nullable;
 
 /** The routes between all servers. Cuts drop packets silently. Byte counts include IP, TCP and TLS overhead. */
@@ -33,13 +35,20 @@ public final class SimulatedNetwork {
             long bitsPerSecond,
             int roundTripMillis,
             double lossProbability) {
+        addOneWayLink(first, second, bitsPerSecond, roundTripMillis, lossProbability);
+        addOneWayLink(second, first, bitsPerSecond, roundTripMillis, lossProbability);
+    }
+
+    /** Routes the packets from {@code sources} to {@code targets} over one direction of a shared link. */
+    public void addOneWayLink(
+            List<SimulatedServer> sources,
+            List<SimulatedServer> targets,
+            long bitsPerSecond,
+            int roundTripMillis,
+            double lossProbability) {
         long maxQueueMicros = LinkQueue.getMaxBacklogNanos(roundTripMillis, bitsPerSecond / 1e6) / 1000;
-        SimulatedLink forward =
-                new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
-        SimulatedLink backward =
-                new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
-        selectRoutes(first, second).forEach(route -> route.link = forward);
-        selectRoutes(second, first).forEach(route -> route.link = backward);
+        SimulatedLink link = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
+        selectRoutes(sources, targets).forEach(route -> route.link = link);
     }
 
     /** Drops all packets between two groups, in addition to earlier cuts. */
@@ -81,6 +90,17 @@ public final class SimulatedNetwork {
         return selectRoutes(sources, targets)
                 .mapToLong(route -> route.byteCount)
                 .sum();
+    }
+
+    /** Returns the bytes that have crossed each route. */
+    public Map<ServerPair, Long> countBytesByPair() {
+        Map<ServerPair, Long> bytes = new HashMap<>();
+        for (int source = 0; source < routes.size(); source++) {
+            for (Route route : routes.get(source)) {
+                bytes.put(new ServerPair(source, route.target.getIndex()), route.byteCount);
+            }
+        }
+        return bytes;
     }
 
     /** Returns the bytes from {@code sources} to {@code targets} that a cut or a full queue has dropped. */

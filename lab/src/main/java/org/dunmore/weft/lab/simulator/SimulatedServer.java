@@ -41,6 +41,7 @@ public final class SimulatedServer {
     private long clockSkewMillis;
     private int syncMillis = 2;
     private int sliceMillis = 1;
+    private double cpuCostFactor;
 
     SimulatedServer(Simulation simulation, int index) {
         this.simulation = simulation;
@@ -100,6 +101,11 @@ public final class SimulatedServer {
     /** Sets the time that a poll with remaining work stands for, at once. */
     public void setSliceMillis(int sliceMillis) {
         this.sliceMillis = sliceMillis;
+    }
+
+    /** Sets the simulated time that work takes: 0, the default, for none, and 1 for that of one core. */
+    public void setCpuCostFactor(double cpuCostFactor) {
+        this.cpuCostFactor = cpuCostFactor;
     }
 
     public boolean isHonest() {
@@ -217,6 +223,10 @@ public final class SimulatedServer {
 
     long getClockSkewMillis() {
         return clockSkewMillis;
+    }
+
+    double getCpuCostFactor() {
+        return cpuCostFactor;
     }
 
     int getSliceMillis() {

@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -77,6 +78,11 @@ public final class Simulation {
         return IntStream.of(indexes).mapToObj(servers::get).toList();
     }
 
+    /** Returns the servers in ascending order of their indexes. */
+    public List<SimulatedServer> selectServers(Collection<Integer> indexes) {
+        return indexes.stream().sorted().map(servers::get).toList();
+    }
+
     /** Returns the default user of a server. */
     public SimulatedUser getUser(int serverIndex) {
         return getServer(serverIndex).getUser("u0");
@@ -112,6 +118,12 @@ public final class Simulation {
 
     public void scheduleAction(long delayMillis, Runnable action) {
         queue.scheduleAction(delayMillis * 1000, action);
+    }
+
+    /** Runs {@code action} now, and then every {@code intervalMillis}. */
+    public void repeatAction(long intervalMillis, Runnable action) {
+        action.run();
+        scheduleAction(intervalMillis, () -> repeatAction(intervalMillis, action));
     }
 
     public void runFor(long millis) {

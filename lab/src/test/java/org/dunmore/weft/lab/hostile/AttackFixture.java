@@ -20,6 +20,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.lab.simulator.RetainedSize;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;

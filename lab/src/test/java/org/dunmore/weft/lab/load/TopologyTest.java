@@ -41,7 +41,7 @@ class TopologyTest {
     @Test
     void latencyCountsInThePhaseOfItsScheduledTimeAndNeverAcrossACut() {
         RunClock clock = new RunClock();
-        LatencyRecorder recorder = new LatencyRecorder(clock, whole);
+        LatencyRecorder recorder = new LatencyRecorder(clock::getMicros, whole);
         List<Long> times = new ArrayList<>();
         for (Runnable change : List.<Runnable>of(
                 () -> recorder.changeTopology(cut, true),

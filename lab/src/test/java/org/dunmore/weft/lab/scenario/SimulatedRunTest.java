@@ -11,20 +11,26 @@ import tools.jackson.databind.node.ObjectNode;
 class SimulatedRunTest {
     @Test
     void reportsOneCopyAndAtLeastItsTransferTime() {
-        JsonNode await = runScenario(60, SimulatedRun.Interruption.NONE).at("/awaits/0");
+        JsonNode await = runScenario(60, "").at("/awaits/0");
 
         double transferSeconds = await.at("/frame_bytes/PackChunk").asDouble() / 2 * 8 / 500_000;
         assertThat(await.get("seconds").asDouble()).isGreaterThan(transferSeconds);
         assertThat(await.get("copies").asDouble()).isBetween(0.6, 1.25);
         assertThat(await.get("large_transfers").asInt()).isEqualTo(2);
+        assertThat(await.get("floor_seconds").asDouble()).isBetween(0.8 * transferSeconds, 1.5 * transferSeconds);
+        assertThat(await.at("/links/0/bytes/0").asLong()
+                        + await.at("/links/0/bytes/1").asLong())
+                .isEqualTo(await.get("bytes").asLong());
+        assertThat(await.get("site_seconds").propertyNames()).containsExactly("west", "east");
     }
 
     @Test
     void convergesAfterAnInterruptedTransfer() {
-        ObjectNode report = runScenario(60, SimulatedRun.Interruption.KILL_FETCHER);
+        ObjectNode report = runScenario(60, """
+                {"do": "interrupt", "fault": "kill", "end": "fetcher", "after_bytes": 96000, "timeout_s": 30},""");
 
         assertThat(report.has("failure")).isFalse();
-        assertThat(report.at("/awaits/0/interrupted").asString()).matches("s[0-7] after [0-9]+ ms");
+        assertThat(report.at("/interrupted").asString()).matches("servers \\[[0-7]] after [0-9]{1,4} ms");
     }
 
     /** A chunk takes longer than the least response timeout, and the rooms' upkeep alone could fill the link. */
@@ -44,20 +50,17 @@ class SimulatedRunTest {
 
     @Test
     void reportsATimeout() {
-        assertThat(runScenario(1, SimulatedRun.Interruption.NONE).get("failure").asString())
-                .startsWith("timeout after 1000 ms");
+        assertThat(runScenario(1, "").get("failure").asString()).startsWith("timeout after 1000 ms");
     }
 
     private static JsonNode runFile(String fileName) throws IOException {
         Scenario scenario = ScenarioParser.readScenario(Path.of("..", "scenarios", "dissemination", fileName));
-        ObjectNode report = new SimulatedRun(
-                        scenario, new SimulatedRun.Options(1, SimulatedRun.Interruption.NONE, false))
-                .runScenario();
+        ObjectNode report = new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 1, false)).runScenario();
         assertThat(report.get("failure")).isNull();
         return report.at("/awaits/0");
     }
 
-    private static ObjectNode runScenario(int timeoutSeconds, SimulatedRun.Interruption interruption) {
+    private static ObjectNode runScenario(int timeoutSeconds, String stepsAfterHeal) {
         Scenario scenario = ScenarioParser.parseScenario("""
             {"name": "test", "seed": 1, "servers": 8, "users": 8, "sites": {"west": "0-3", "east": "4-7"},
              "links": [{"between": ["west", "east"], "rtt_ms": 600, "mbit_s": 0.5}],
@@ -67,9 +70,9 @@ class SimulatedRunTest {
              "steps": [{"do": "cut", "groups": ["0-3", "4-7"]},
                        {"do": "fill", "room": "all", "servers": "0-3", "events": 8000},
                        {"do": "fill", "room": "all", "servers": "4-7", "events": 8000},
-                       {"do": "wait", "seconds": 10}, {"do": "heal"},
+                       {"do": "wait", "seconds": 10}, {"do": "heal"}, %s
                        {"do": "await_convergence", "timeout_s": %d}]}
-            """.formatted(timeoutSeconds));
-        return new SimulatedRun(scenario, new SimulatedRun.Options(1, interruption, false)).runScenario();
+            """.formatted(stepsAfterHeal, timeoutSeconds));
+        return new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 1, false)).runScenario();
     }
 }

@@ -17,7 +17,7 @@ class StepLatenciesTest {
     @Test
     void countsEachSampleInOneStep() {
         LatencyRecorder recorder =
-                new LatencyRecorder(new RunClock(), new Topology(new Population(1, 1, Set.of(), List.of())));
+                new LatencyRecorder(new RunClock()::getMicros, new Topology(new Population(1, 1, Set.of(), List.of())));
         StepLatencies steps = new StepLatencies(recorder);
         recorder.getHistogram(Metric.DELIVERY, Phase.NORMAL).recordValue(9_000_000);
         assertThat(steps.takeSamples().get(Metric.DELIVERY).getTotalCount()).isEqualTo(1);

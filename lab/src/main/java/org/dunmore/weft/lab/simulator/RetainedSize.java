@@ -1,4 +1,4 @@
-package org.dunmore.weft.lab.hostile;
+package org.dunmore.weft.lab.simulator;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -13,15 +13,18 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the heap that one simulated server's node retains, without its disk and the simulator. It follows the fields of
  * every class on the class path, and estimates the JDK's containers from their contents. References count as 4 bytes.
  */
-final class RetainedSize {
+public final class RetainedSize {
+    private static final String LAB_PACKAGE = "org.dunmore.weft.lab";
     private static final int HEADER_BYTES = 12;
     private static final int REFERENCE_BYTES = 4;
     private static final int CONTAINER_BYTES = 64;
@@ -32,22 +35,35 @@ final class RetainedSize {
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     private final ArrayDeque<Object> pending = new ArrayDeque<>();
     private final Map<Class<?>, List<Field>> fieldsByClass = new HashMap<>();
+    private final Map<Class<?>, Boolean> isExcludedByClass = new HashMap<>();
+    private final Function<Class<?>, Boolean> isExcluded;
 
-    private RetainedSize() {}
+    private RetainedSize(String... excludedPackages) {
+        isExcluded = type -> Stream.of(excludedPackages).anyMatch(type.getPackageName()::startsWith);
+    }
 
-    static long measureBytes(SimulatedServer server) {
-        RetainedSize walk = new RetainedSize();
-        walk.addReference(server.getNode());
+    public static long measureBytes(SimulatedServer server) {
+        return new RetainedSize(LAB_PACKAGE).walkNode(server);
+    }
+
+    /** Omits the rooms' logs, indexes and caches, which leaves the protocol's state and buffers. */
+    public static long measureProtocolBytes(SimulatedServer server) {
+        return new RetainedSize(LAB_PACKAGE, Room.class.getPackageName(), RoomState.class.getPackageName())
+                .walkNode(server);
+    }
+
+    private long walkNode(SimulatedServer server) {
+        addReference(server.getNode());
         long totalBytes = 0;
-        while (!walk.pending.isEmpty()) {
-            totalBytes += (walk.visitObject(walk.pending.remove()) + 7) & -8;
+        while (!pending.isEmpty()) {
+            totalBytes += (visitObject(pending.remove()) + 7) & -8;
         }
         return totalBytes;
     }
 
     private void addReference(@Nullable Object target) {
         if (target != null
-                && !target.getClass().getPackageName().startsWith("org.dunmore.weft.lab")
+                && !isExcludedByClass.computeIfAbsent(target.getClass(), isExcluded)
                 && visited.add(target)) {
             pending.add(target);
         }
