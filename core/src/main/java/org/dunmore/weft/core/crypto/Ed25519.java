@@ -4,6 +4,7 @@ import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /** The one signature verification rule, specified in docs/identity.md. Thread-safe. */
 public final class Ed25519 {
@@ -52,10 +54,35 @@ public final class Ed25519 {
             .build();
     private static final ThreadLocal<Signature> ENGINE = ThreadLocal.withInitial(Ed25519::createEngine);
 
+    private record SignedMessage(ServerKey key, ByteBuffer message, ByteBuffer signature) {}
+
+    private static volatile @Nullable Cache<SignedMessage, Boolean> cachedResults;
+
     private Ed25519() {}
+
+    /**
+     * Remembers up to {@code maxCount} results from now on. Only the simulator calls this: its servers share a process
+     * and verify the same signatures, which takes 20 to 60% of its time. A real server verifies each about once. See
+     * journal/generated-networks.md.
+     */
+    public static void cacheResults(int maxCount) {
+        cachedResults = Caffeine.newBuilder()
+                .maximumSize(maxCount)
+                .executor(Runnable::run)
+                .build();
+    }
 
     /** Returns whether {@code signature} is {@code key}'s signature of {@code message}. Never throws for bad input. */
     public static boolean verifySignature(ServerKey key, byte[] message, byte[] signature) {
+        Cache<SignedMessage, Boolean> cache = cachedResults;
+        return cache == null
+                ? computeValidity(key, message, signature)
+                : cache.get(
+                        new SignedMessage(key, ByteBuffer.wrap(message.clone()), ByteBuffer.wrap(signature.clone())),
+                        _ -> computeValidity(key, message, signature));
+    }
+
+    private static boolean computeValidity(ServerKey key, byte[] message, byte[] signature) {
         Optional<PublicKey> publicKey = DECODED_KEYS.get(key, Ed25519::decodePublicKey);
         if (publicKey.isEmpty() || signature.length != SIGNATURE_BYTES) {
             return false;

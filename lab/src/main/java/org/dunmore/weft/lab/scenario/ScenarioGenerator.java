@@ -33,10 +33,11 @@ final class ScenarioGenerator {
     private static final double FILL_RATE_PER_MBIT = 1400;
 
     private static final int MAX_FILL_RATE = 3000;
-    private static final int MAX_FILL_MESSAGES = 150_000;
+    private static final int MAX_FILL_SECONDS = 120;
+    private static final int MAX_FILL_MESSAGES = 180_000;
 
     // These two bound the CPU time of a run.
-    private static final int MAX_FILL_DELIVERIES = 3_000_000;
+    private static final int MAX_FILL_DELIVERIES = 8_000_000;
     private static final double MAX_LIVE_DELIVERIES_PER_SECOND = 2000;
 
     /** At the permitted 5 KB a room, this many straddling rooms take 2 s of a link. */
@@ -209,14 +210,14 @@ final class ScenarioGenerator {
         return sides;
     }
 
-    /** Returns the size of a gap that takes 2 to 20 s over the widest paths, unless that is too costly to simulate. */
+    /** Returns the size of a gap that takes 3 to 20 s over the widest paths, unless that is too costly to simulate. */
     private int drawMessageCount(Set<Integer> members, List<Integer> pair) {
         double rate = Math.min(network.findWidestRate(splitLinks, members), network.findWidestRate(healLinks, members));
         if (features.contains(Feature.ONE_PAIR)) {
             rate = Math.min(rate, network.findWidestRate(splitLinks, Set.copyOf(pair)));
         }
         return (int) Math.min(
-                drawLogUniform(random, 2, 20) * rate * 1e6 / 8 / GAP_MESSAGE_BYTES,
+                drawLogUniform(random, 3, 20) * rate * 1e6 / 8 / GAP_MESSAGE_BYTES,
                 Math.min(MAX_FILL_MESSAGES, MAX_FILL_DELIVERIES / network.serverCount));
     }
 
@@ -227,7 +228,7 @@ final class ScenarioGenerator {
         addStep("fill")
                 .put("room", "operations")
                 .put("servers", IndexRanges.formatIndexes(side))
-                .put("events", Math.min(messageCount, MAX_FILL_MESSAGES / MAX_FILL_RATE * fillRate))
+                .put("events", Math.min(messageCount, MAX_FILL_SECONDS * fillRate))
                 .put("rate", fillRate);
     }
 

@@ -47,7 +47,7 @@ final class SimulateScenarioCommand implements Callable<Integer> {
             names = "--join-bodies",
             paramLabel = "N",
             description =
-                    "Joins N messages of a fill into one event, which saves time and keeps the text's size (default: 1).")
+                    "Joins N messages of a fill into one event, which saves time and keeps the gap's size (default: 1).")
     private int bodiesPerEvent = 1;
 
     @Option(

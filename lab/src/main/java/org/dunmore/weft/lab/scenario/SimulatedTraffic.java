@@ -214,8 +214,9 @@ final class SimulatedTraffic {
         SimulatedUser user = simulation.getUser(server);
         List<EventBody> bodies = new ArrayList<>();
         while (bodies.size() < count) {
+            // An omitted event's other fields take half as many bytes as a body, and further bodies stand for them.
             String body = Stream.generate(() -> text.generateBody(simulation.getRandom()))
-                    .limit(bodiesPerEvent)
+                    .limit(bodiesPerEvent + (bodiesPerEvent - 1L) / 2)
                     .collect(Collectors.joining(" "));
             gapMeter.recordEvent(room.index(), server, body);
             bodies.add(user.createBody(

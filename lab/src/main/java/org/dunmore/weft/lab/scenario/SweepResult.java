@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The simulated run of one generated network, judged against the targets and guards. */
 record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, JsonNode report, double cpuSeconds) {
-    static final int BODIES_PER_EVENT = 16;
+    static final int BODIES_PER_EVENT = 32;
 
     private static final double MAX_DELIVERY_P99_MILLIS = 2000;
 

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -27,6 +28,12 @@ public final class Simulation {
 
     private static final long REQUEST_TIMEOUT_MILLIS = 600_000;
     private static final long CONDITION_INTERVAL_MILLIS = 10;
+
+    private static final int MAX_CACHED_SIGNATURES = 300_000;
+
+    static {
+        Ed25519.cacheResults(MAX_CACHED_SIGNATURES);
+    }
 
     /** Sees each frame when its sender's protocol emits it. */
     @FunctionalInterface

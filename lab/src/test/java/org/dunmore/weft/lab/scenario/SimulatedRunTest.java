@@ -55,7 +55,7 @@ class SimulatedRunTest {
 
     private static JsonNode runFile(String fileName) throws IOException {
         Scenario scenario = ScenarioParser.readScenario(Path.of("..", "scenarios", "dissemination", fileName));
-        ObjectNode report = new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 1, false)).runScenario();
+        ObjectNode report = new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 0, false)).runScenario();
         assertThat(report.get("failure")).isNull();
         return report.at("/awaits/0");
     }
