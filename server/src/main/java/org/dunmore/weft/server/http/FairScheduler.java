@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.LongUnaryOperator;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.admission.TokenBucket;
@@ -31,14 +33,21 @@ public final class FairScheduler {
 
     private static final int OVERRUN_BURST_MILLIS = 50;
     private static final int OVERRUN_MILLIS_PER_SECOND = 500;
+    private static final int MAX_IDLE_CLIENTS = 4096;
 
     private final EventLoop eventLoop;
     private final long maxTurnNanos;
     private final LongUnaryOperator pausePolicy;
     private final FairQueue queue = new FairQueue();
 
-    /** The clients that have tasks or are suspended. */
+    /**
+     * An idle client stays while others wait. If it returned with a new account, a few clients with one task at a time
+     * would always precede a client with several.
+     */
     private final Map<String, Client> clientsById = new HashMap<>();
+
+    /** The clients without tasks or a suspension, in the order in which they became idle. */
+    private final SequencedSet<Client> idleClients = new LinkedHashSet<>();
 
     private int taskCount;
     private boolean scheduled;
@@ -54,6 +63,7 @@ public final class FairScheduler {
     /** Queues {@code task} behind the other tasks of {@code clientId}. */
     public void appendTask(String clientId, Runnable task) {
         Client client = clientsById.computeIfAbsent(clientId, Client::new);
+        idleClients.remove(client);
         client.tasks.addLast(task);
         taskCount++;
         activateClient(client);
@@ -70,7 +80,7 @@ public final class FairScheduler {
         Client client = clientsById.get(clientId);
         if (client != null && client.tasks.remove(task)) {
             taskCount--;
-            client.removeIfIdle();
+            client.markIfIdle();
         }
     }
 
@@ -104,7 +114,11 @@ public final class FairScheduler {
 
     private void runTurn() {
         long startNanos = getNanos();
-        queue.runSlices(NANOSECONDS.toMicros(Math.clamp(SLICE_NANOS * clientsById.size(), SLICE_NANOS, maxTurnNanos)));
+        int waitingCount = clientsById.size() - idleClients.size();
+        queue.runSlices(NANOSECONDS.toMicros(Math.clamp(SLICE_NANOS * waitingCount, SLICE_NANOS, maxTurnNanos)));
+        while (idleClients.size() > (queue.isEmpty() ? 0 : MAX_IDLE_CLIENTS)) {
+            clientsById.remove(idleClients.removeFirst().id);
+        }
         scheduled = false;
         long pauseNanos = pausePolicy.applyAsLong(getNanos() - startNanos);
         paused = pauseNanos > 0;
@@ -154,13 +168,13 @@ public final class FairScheduler {
             if (overrunMillis > 0) {
                 chargeOverrun(NANOSECONDS.toMillis(endNanos), overrunMillis);
             }
-            removeIfIdle();
+            markIfIdle();
             return NANOSECONDS.toMicros(endNanos - startNanos);
         }
 
-        void removeIfIdle() {
+        void markIfIdle() {
             if (!suspended && tasks.isEmpty()) {
-                clientsById.remove(id, this);
+                idleClients.add(this);
             }
         }
 
@@ -176,7 +190,7 @@ public final class FairScheduler {
         private void endSuspension() {
             suspended = false;
             activateClient(this);
-            removeIfIdle();
+            markIfIdle();
         }
     }
 }

@@ -34,6 +34,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Netty's decoder never shrinks its line buffer, so a connection is closed after a longer head. */
     private static final int MAX_KEEP_ALIVE_HEAD_BYTES = 4 << 10;
 
+    /** A body may have this many chunks of any size. Each takes microseconds to decode, however small it is. */
+    private static final int FREE_CHUNK_COUNT = 128;
+
+    private static final int MIN_MEAN_CHUNK_BYTES = 64;
     private static final long BUSY_RETRY_MILLIS = 1000;
 
     final ClientShare share;
@@ -123,6 +127,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.refusal = new MatrixException(400, "M_UNKNOWN", "malformed HTTP request, or its head is too long");
             finishRequest(exchange);
         } else if (message instanceof HttpContent content) {
+            exchange.chunkCreditBytes += byteCount - MIN_MEAN_CHUNK_BYTES;
+            if (exchange.isChunked && exchange.chunkCreditBytes < 0) {
+                closeWithError(MatrixException.createTooLargeError("the request body exceeds " + FREE_CHUNK_COUNT
+                        + " chunks plus one for every " + MIN_MEAN_CHUNK_BYTES + " bytes"));
+                return;
+            }
             appendBody(exchange, content);
             if (content instanceof LastHttpContent) {
                 finishRequest(exchange);
@@ -193,11 +203,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return reserved;
     }
 
-    /** Closes the connection at once, after an error response if the socket takes one and no other is due. */
     private void refuseInput() {
+        closeWithError(createBufferError("request"));
+    }
+
+    /** Closes the connection at once, after a response with {@code error} if the socket takes it and no other is due. */
+    private void closeWithError(MatrixException error) {
         if (!inProgress && channel.isActive()) {
             var _ = channel.writeAndFlush(server.encoder.encodeResponse(
-                    createBufferError("request").toResponse(), ResponseEncoder.Format.FINAL_ERROR, channel.alloc()));
+                    error.toResponse(), ResponseEncoder.Format.FINAL_ERROR, channel.alloc()));
         }
         close();
     }
@@ -272,12 +286,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         throttle.renewAllowance();
         long previousResponseCount = responseCount;
         server.router.routeRequest(request, responder);
+        adoptHandlerState(request, previousResponseCount);
+        // A handler that was delayed sets its state later. A task lets it finish that first.
+        request.setChangeListener(
+                () -> channel.eventLoop().execute(() -> adoptHandlerState(request, previousResponseCount)));
+    }
+
+    /** Takes the disconnect listener and the retained bytes of {@code request}, unless it has been answered. */
+    private void adoptHandlerState(Request request, long previousResponseCount) {
         if (responseCount != previousResponseCount) {
             return;
         }
+        int retainedBytes = request.takeRetainedBytes();
         disconnectListener = request.getDisconnectListener();
-        if (share.tryReserveRequestBytes(request.getRetainedBytes())) {
-            requestBytes += request.getRetainedBytes();
+        if (!channel.isActive()) {
+            responseCount++;
+            awaitingHandler = false;
+            disconnectListener.run();
+        } else if (share.tryReserveRequestBytes(retainedBytes)) {
+            requestBytes += retainedBytes;
         } else {
             // The close cancels the handler through its disconnect listener.
             inProgress = false;
@@ -389,6 +416,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         final String clientId;
         final boolean acceptsChunks;
         final ByteWriter body = new ByteWriter(0);
+        final boolean isChunked;
+        long chunkCreditBytes = FREE_CHUNK_COUNT * MIN_MEAN_CHUNK_BYTES;
         boolean keepAlive;
 
         @Nullable
@@ -398,6 +427,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             this.headBytes = headBytes;
             this.request = request;
             this.clientId = clientId;
+            isChunked = HttpUtil.isTransferEncodingChunked(head);
             acceptsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
             keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
                     && head.protocolVersion().isKeepAliveDefault()

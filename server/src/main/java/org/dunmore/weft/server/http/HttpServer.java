@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -83,13 +85,27 @@ public final class HttpServer {
             return;
         }
 
-        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES);
         channel.pipeline().addLast(connection.throttle);
         if (tls != null) {
             channel.pipeline().addLast(connection.createTlsHandler(tls));
         }
-        channel.pipeline().addLast(connection.createInputCounter(), new HttpRequestDecoder(decoderConfig), connection);
+        channel.pipeline().addLast(connection.createInputCounter(), createDecoder(), connection);
+    }
+
+    /** Returns a decoder that spends no time on the remaining input of a closed connection. */
+    private static HttpRequestDecoder createDecoder() {
+        HttpDecoderConfig config = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES);
+        return new HttpRequestDecoder(config) {
+            @Override
+            protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
+                if (context.channel().isActive()) {
+                    super.decode(context, input, output);
+                } else {
+                    input.skipBytes(input.readableBytes());
+                }
+            }
+        };
     }
 }

@@ -33,6 +33,7 @@ public final class Request {
     private @Nullable QueryStringDecoder decodedUri;
     private Map<String, String> pathParameters = Map.of();
     private Runnable disconnectListener = () -> {};
+    private Runnable changeListener = () -> {};
     private int retainedBytes;
     private Executor executor = Runnable::run;
 
@@ -150,21 +151,31 @@ public final class Request {
         return executor;
     }
 
-    /** Sets the callback that runs if the connection closes before the response. Call it before the handler returns. */
+    /** Sets the callback that runs if the connection closes before the response. */
     public void setDisconnectListener(Runnable listener) {
         disconnectListener = listener;
+        changeListener.run();
     }
 
     /**
      * Counts {@code byteCount} bytes of heap, which the handler holds until it responds, as buffered input of the
-     * client. Call it before the handler returns.
+     * client.
      */
     public void addRetainedBytes(int byteCount) {
         retainedBytes += byteCount;
+        changeListener.run();
     }
 
-    int getRetainedBytes() {
-        return retainedBytes;
+    /** Returns the bytes that were added since the last call. */
+    int takeRetainedBytes() {
+        int byteCount = retainedBytes;
+        retainedBytes = 0;
+        return byteCount;
+    }
+
+    /** Sets the callback for later calls of {@link #setDisconnectListener} and {@link #addRetainedBytes}. */
+    void setChangeListener(Runnable listener) {
+        changeListener = listener;
     }
 
     Runnable getDisconnectListener() {

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 
 /** Creates the event loop and its listening sockets. */
 public final class Sockets {
-    /** With Netty's default of 16, a new connection waits behind a burst of others for hundreds of busy iterations. */
+    /** By default the epoll transport accepts one connection a poll, so a burst delays a new one for seconds on a busy loop. */
     private static final int MAX_ACCEPTS_PER_POLL = 1024;
 
     private Sockets() {}
@@ -59,7 +59,9 @@ public final class Sockets {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

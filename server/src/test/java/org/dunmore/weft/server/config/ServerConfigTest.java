@@ -45,6 +45,7 @@ class ServerConfigTest {
                     data_dir = 'x'                          | data_dir: unknown setting
                     client.registation = 'open'             | client.registation: unknown setting
                     client.registration = 'yes'             | client.registration: expected one of [closed, token, open]
+                    client.trusted_proxies = ['proxy.test'] | client.trusted_proxies: expected an IP address
                     client.rate_limit = 'false'             | client.rate_limit: expected true or false
                     client.listen = 8008                    | client.listen: expected a string
                     client.listen = 'camp.example:8008'     | client.listen: expected an IP address

@@ -43,6 +43,18 @@ class FairSchedulerTest {
     }
 
     @Test
+    void clientsWithOneTaskAtATimeDoNotStarveABacklog() {
+        appendTasks("@backlog", 10, 1000);
+        for (int turn = 0; turn < 100; turn++) {
+            for (int clientIndex = 0; clientIndex < 10; clientIndex++) {
+                appendTasks("@serial" + clientIndex, scheduler.hasTasks("@serial" + clientIndex) ? 0 : 1, 1000);
+            }
+            runTurns(1);
+        }
+        assertThat(Collections.frequency(completedTasks, "@backlog")).isEqualTo(10);
+    }
+
+    @Test
     void longTaskSuspendsOnlyItsClient() {
         appendTasks("@slow", 2, 200_000);
         runTurns(5);

@@ -135,6 +135,9 @@ class HttpServerTest implements CommitGate {
         assertThat(exchangeMessages("PUT /echo/a HTTP/1.1\r\ncontent-length: 1001\r\n\r\n" + "x".repeat(1001)
                         + "GET /echo/literal HTTP/1.0\r\n\r\n"))
                 .containsSubsequence(" 413 ", "M_TOO_LARGE", "literal");
+        assertThat(exchangeMessages(
+                        "PUT /echo/a HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n" + "1\r\nx\r\n".repeat(200)))
+                .contains(" 413 ", "chunks");
         assertThat(exchangeMessages("NOT HTTP\r\n\r\n")).startsWith("HTTP/1.1 400");
         assertThat(exchangeMessages("GET / HTTP/1.1\r\nx: " + "x".repeat(9000) + "\r\n\r\n"))
                 .startsWith("HTTP/1.1 400");

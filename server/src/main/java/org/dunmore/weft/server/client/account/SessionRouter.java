@@ -66,8 +66,13 @@ public final class SessionRouter {
 
     public void addAsyncRoute(
             String method, String pattern, BiFunction<Request, Session, CompletableFuture<Response>> handler) {
+        router.addAsyncRoute(method, PREFIX + pattern, wrapHandler(handler));
+    }
+
+    /** Returns a handler that requires an access token, and limits each user's unfinished calls of {@code handler}. */
+    public Router.AsyncHandler wrapHandler(BiFunction<Request, Session, CompletableFuture<Response>> handler) {
         Map<String, Integer> pendingCountsByUser = new HashMap<>();
-        router.addAsyncRoute(method, PREFIX + pattern, request -> {
+        return request -> {
             Session session = devices.authenticateRequest(request);
             String userId = session.userId();
             if (pendingCountsByUser.getOrDefault(userId, 0) >= MAX_PENDING_REQUESTS_PER_ROUTE) {
@@ -82,7 +87,7 @@ public final class SessionRouter {
                         pendingCountsByUser.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1));
             }
             return response;
-        });
+        };
     }
 
     /** Adds an endpoint that runs after {@link #admitWrite}. */

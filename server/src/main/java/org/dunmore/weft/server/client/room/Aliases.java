@@ -25,6 +25,7 @@ import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.http.Router;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,12 +55,10 @@ public final class Aliases {
     }
 
     public void addRoutes(SessionRouter routes) {
+        Router.AsyncHandler remoteHandler = routes.wrapHandler((request, _) -> getAlias(request));
         routes.getRouter().addAsyncRoute("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
-            String alias = requireAlias(request.getPathParameter("alias"));
-            if (!isLocal(alias)) {
-                routes.authenticateRequest(request);
-            }
-            return resolveAlias(alias).thenApply(resolved -> Response.fromJson(resolved.toJson()));
+            boolean isLocalAlias = isLocal(requireAlias(request.getPathParameter("alias")));
+            return isLocalAlias ? getAlias(request) : remoteHandler.handleRequest(request);
         });
         routes.addWriteRoute("PUT", "/directory/room/{alias}", this::createAlias);
         routes.addWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
@@ -125,6 +124,11 @@ public final class Aliases {
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         return RoomAccess.isJoined(room, userId)
                 && levels.getUserLevel(userId) >= levels.getRequiredLevel(CANONICAL_ALIAS_TYPE, true);
+    }
+
+    private CompletableFuture<Response> getAlias(Request request) {
+        return resolveAlias(request.getPathParameter("alias"))
+                .thenApply(resolved -> Response.fromJson(resolved.toJson()));
     }
 
     private Response createAlias(Request request, Session session) {
