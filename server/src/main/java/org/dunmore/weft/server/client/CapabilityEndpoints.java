@@ -23,10 +23,6 @@ final class CapabilityEndpoints {
             "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
             "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
             "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""";
-    private static final String PUSH_RULES = """
-            {"global":{"override":[],"content":[],"room":[],"sender":[],"underride":[]}}""";
-    private static final String NO_DEVICE_KEYS = """
-            {"device_keys":{},"failures":{}}""";
     private static final String NO_UPLOADS = """
             {"m.upload.size":0}""";
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:\\[\\]_-]{1,255}");
@@ -43,16 +39,28 @@ final class CapabilityEndpoints {
         router.addRoute("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
         routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(CAPABILITIES));
 
-        routes.addRoute("GET", "/pushrules/", (_, _) -> createResponse(PUSH_RULES));
+        routes.addRoute(
+                "GET",
+                "/pushrules/",
+                (_, session) -> Response.fromJson(Map.of("global", PushRules.createRuleSet(session.userId()))));
+        routes.addRoute(
+                "GET",
+                "/pushrules/global/",
+                (_, session) -> Response.fromJson(PushRules.createRuleSet(session.userId())));
         routes.addRoute("GET", "/pushers", (_, _) -> Response.fromJson(Map.of("pushers", List.of())));
         routes.addRoute("POST", "/pushers/set", (_, _) -> refuseFeature("push notifications"));
 
         // Clients cannot finish a login without these. Keys are discarded, so no device appears to support encryption.
         routes.addRoute("POST", "/keys/upload", (request, _) -> acknowledgeKeys(JsonFields.parseBody(request)));
-        routes.addRoute("POST", "/keys/query", (_, _) -> createResponse(NO_DEVICE_KEYS));
+        routes.addRoute("POST", "/keys/query", (request, _) -> queryKeys(JsonFields.parseBody(request)));
         routes.addRoute("GET", "/room_keys/version", (_, _) -> {
             throw MatrixException.createNotFoundError("this server does not offer key backups");
         });
+
+        // After a 404, Element repeats these requests or shows an error in its settings.
+        routes.addRoute("GET", "/account/3pid", (_, _) -> Response.fromJson(Map.of("threepids", List.of())));
+        routes.addRoute("GET", "/thirdparty/protocols", (_, _) -> Response.EMPTY_OBJECT);
+        routes.addRoute("GET", "/voip/turnServer", (_, _) -> refuseFeature("a TURN server"));
 
         router.addRoute("GET", "/_matrix/client/v1/media/config", _ -> createResponse(NO_UPLOADS));
         router.addRoute("GET", "/_matrix/media/v3/config", _ -> createResponse(NO_UPLOADS));
@@ -81,6 +89,19 @@ final class CapabilityEndpoints {
                 .put(
                         "signed_curve25519",
                         body.getObjectOrEmpty("one_time_keys").object().size());
+        return Response.fromJson(response);
+    }
+
+    /** Lists each requested user without devices. A client repeats its query at once for a user who is missing. */
+    private static Response queryKeys(JsonFields body) {
+        JsonFields requestedDevices = body.getObject("device_keys");
+        ObjectNode response = JsonFields.createObject();
+        ObjectNode deviceKeys = response.putObject("device_keys");
+        for (String userId : requestedDevices.object().propertyNames()) {
+            var _ = requestedDevices.getStrings(userId);
+            deviceKeys.putObject(userId);
+        }
+        response.putObject("failures");
         return Response.fromJson(response);
     }
 

@@ -31,7 +31,11 @@ class CapabilityTest {
                         .at("/one_time_key_counts/signed_curve25519")
                         .intValue())
                 .isEqualTo(2);
-        amal.post("/keys/query", "{}").assertBody("{'device_keys':{},'failures':{}}");
+        amal.post("/keys/query", "{'device_keys':{'@amal:a.test':[],'@bo:b.test':['PHONE']}}")
+                .assertBody("{'device_keys':{'@amal:a.test':{},'@bo:b.test':{}},'failures':{}}");
+        amal.post("/keys/query", "{}").assertError(400, "M_MISSING_PARAM");
+        amal.post("/keys/query", "{'device_keys':{'@amal:a.test':{}}}").assertError(400, "M_BAD_JSON");
+        amal.get("/account/3pid").assertBody("{'threepids':[]}");
         amal.get("/room_keys/version").assertError(404, "M_NOT_FOUND");
     }
 

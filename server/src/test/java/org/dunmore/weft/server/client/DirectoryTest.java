@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +75,30 @@ class DirectoryTest {
 
         amal.put("/directory/list/room/" + roomId, "{'visibility':'private'}").assertOk();
         assertThat(amal.get("/publicRooms").assertOk().get("chunk")).hasSize(1);
+    }
+
+    @Test
+    void directoryIsFilteredByRoomType() {
+        String spaceId = amal.createRoom("{'visibility':'public','creation_content':{'type':'m.space'}}");
+        String path = "/publicRooms?server=a.test";
+        Map.of(
+                        "['m.space']", List.of(spaceId),
+                        "[null]", List.of(roomId),
+                        "[null,'m.space']", List.of(roomId, spaceId),
+                        "null", List.of(roomId, spaceId),
+                        "['other']", List.<String>of())
+                .forEach((roomTypes, expectedIds) -> assertThat(remoteUser
+                                .post(path, "{'filter':{'room_types':" + roomTypes + "}}")
+                                .assertOk()
+                                .findValuesAsString("room_id"))
+                        .containsExactlyInAnyOrderElementsOf(expectedIds));
+        assertThat(remoteUser.get(path).assertOk().findValuesAsString("room_type"))
+                .containsExactly("m.space");
+        assertThat(amal.post(path, "{'third_party_instance_id':'irc'}")
+                        .assertOk()
+                        .get("chunk"))
+                .isEmpty();
+        amal.post(path, "{'filter':{'room_types':'m.space'}}").assertError(400, "M_BAD_JSON");
     }
 
     @Test

@@ -1,58 +1,54 @@
 package org.dunmore.weft.server.client.room;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The rooms that this server publishes, and access to the directories of other servers. */
 public final class RoomDirectory {
     private static final String QUERY_TYPE = "directory";
-    /** 50 entries of 3 texts of 255 characters, at 6 bytes a character, stay below a query's limit of 256 KiB. */
     private static final int MAX_PAGE_SIZE = 50;
 
-    private static final int MAX_TEXT_LENGTH = 255;
-    private static final List<String> TEXT_PROPERTIES = List.of("name", "topic", "canonical_alias");
+    /** A page ends after this size. With one more entry it is still below a query's limit of 256 KiB. */
+    private static final int MAX_PAGE_BYTES = 240 << 10;
+
+    /** With the search term, this stays below the limit of 4 KiB on a query's request. */
+    private static final int MAX_ROOM_TYPES_BYTES = 2048;
+
+    private static final List<String> OPTIONAL_PROPERTIES =
+            List.of("name", "topic", "canonical_alias", "avatar_url", "room_type");
 
     private final ServerContext context;
     private final RemoteQueries queries;
-    private final Function<Room, RoomView> views;
-    private final JsonTable publishedRooms;
+    private final PublishedRooms publishedRooms;
 
     public RoomDirectory(ServerContext context, RemoteQueries queries, Function<Room, RoomView> views) {
         this.context = context;
-        this.views = views;
         this.queries = queries;
-        publishedRooms = new JsonTable(context.store(), Table.PUBLISHED_ROOMS);
+        publishedRooms = new PublishedRooms(context, views);
         queries.addHandler(QUERY_TYPE, this::listLocalRooms);
     }
 
     public void addRoutes(SessionRouter routes) {
         routes.addRoute("GET", "/directory/list/room/{roomId}", (request, _) -> {
-            boolean isPublished =
-                    publishedRooms.contains(getRoom(request).getId().toString());
+            boolean isPublished = publishedRooms.isPublished(getRoom(request).getId());
             return Response.fromJson(JsonFields.createObject().put("visibility", isPublished ? "public" : "private"));
         });
         routes.addWriteRoute("PUT", "/directory/list/room/{roomId}", (request, session) -> {
@@ -70,11 +66,19 @@ public final class RoomDirectory {
                         request,
                         request.getQueryInteger("limit", MAX_PAGE_SIZE, MAX_PAGE_SIZE),
                         request.findQueryParameter("since"),
-                        null));
+                        JsonFields.createObject()));
         routes.addAsyncRoute("POST", "/publicRooms", (request, _) -> {
             JsonFields body = JsonFields.parseBody(request);
-            String searchTerm = body.getObjectOrEmpty("filter").findString("generic_search_term", MAX_TEXT_LENGTH);
-            return listRooms(request, body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), searchTerm);
+            JsonFields filter = body.getObjectOrEmpty("filter");
+            if (body.getBoolean("include_all_networks", false) && body.findString("third_party_instance_id") != null) {
+                throw MatrixException.createInvalidParameterError(
+                        "third_party_instance_id requires include_all_networks to be false");
+            }
+            ObjectNode query = JsonFields.createObject()
+                    .put("search_term", filter.findString("generic_search_term", PublishedRooms.MAX_TEXT_LENGTH))
+                    .put("third_party", body.findString("third_party_instance_id") != null);
+            parseRoomTypes(filter).forEach(query.putArray("room_types")::add);
+            return listRooms(request, body.getCount("limit", MAX_PAGE_SIZE), body.findString("since"), query);
         });
     }
 
@@ -88,15 +92,25 @@ public final class RoomDirectory {
     }
 
     void setPublished(RoomId roomId, boolean isPublished) {
-        if (isPublished) {
-            publishedRooms.put(JsonFields.createObject().put("room_id", roomId.toString()), roomId.toString());
-        } else {
-            publishedRooms.delete(roomId.toString());
+        publishedRooms.setPublished(roomId, isPublished);
+    }
+
+    /** A null element stands for rooms without a type. An empty set selects all rooms. */
+    private static Set<@Nullable String> parseRoomTypes(JsonFields filter) {
+        Set<@Nullable String> roomTypes = new HashSet<>();
+        if (filter.object().hasNonNull("room_types")) {
+            JsonNode array = filter.object().get("room_types");
+            if (!array.isArray() || !array.valueStream().allMatch(type -> type.isNull() || type.isString())) {
+                throw MatrixException.createBadJsonError("room_types must be an array of strings and nulls");
+            }
+            JsonFields.requireSize("room_types", JsonFields.serializeValue(array), MAX_ROOM_TYPES_BYTES);
+            array.forEach(type -> roomTypes.add(type.isNull() ? null : type.stringValue()));
         }
+        return roomTypes;
     }
 
     private CompletableFuture<Response> listRooms(
-            Request request, int limit, @Nullable String since, @Nullable String searchTerm) {
+            Request request, int limit, @Nullable String since, ObjectNode query) {
         if (since != null && !since.matches("[0-9]{0,9}")) {
             throw MatrixException.createInvalidParameterError(
                     "since must be a next_batch or prev_batch of this directory");
@@ -104,14 +118,15 @@ public final class RoomDirectory {
         int offset = since == null || since.isEmpty() ? 0 : Integer.parseInt(since);
         int pageSize = limit == 0 ? MAX_PAGE_SIZE : Math.min(limit, MAX_PAGE_SIZE);
         String server = request.findQueryParameter("server");
-        return queries.sendQuery(
-                server == null || server.isEmpty() ? context.serverName() : server,
+        String serverName = server == null || server.isEmpty() ? context.serverName() : server;
+        CompletableFuture<Void> preparation = serverName.equals(context.serverName())
+                ? publishedRooms.refreshListings(request.getExecutor())
+                : CompletableFuture.completedFuture(null);
+        return preparation.thenCompose(_ -> queries.sendQuery(
+                serverName,
                 QUERY_TYPE,
-                JsonFields.createObject()
-                        .put("offset", offset)
-                        .put("limit", pageSize)
-                        .put("search_term", searchTerm),
-                result -> Response.fromJson(renderPage(result, offset, pageSize)));
+                query.put("offset", offset).put("limit", pageSize),
+                result -> Response.fromJson(renderPage(result, offset, pageSize))));
     }
 
     private static ObjectNode renderPage(JsonFields result, int offset, int pageSize) {
@@ -125,66 +140,34 @@ public final class RoomDirectory {
                     .put("join_rule", room.getString("join_rule"))
                     .put("world_readable", room.getBoolean("world_readable", false))
                     .put("guest_can_join", false);
-            TEXT_PROPERTIES.forEach(name -> entry.put(name, room.findString(name)));
+            OPTIONAL_PROPERTIES.forEach(name -> entry.put(name, room.findString(name)));
             entry.removeNulls();
         }
-        if (offset + pageSize < totalCount) {
-            page.put("next_batch", Integer.toString(offset + pageSize));
+        if (!chunk.isEmpty() && offset + chunk.size() < totalCount) {
+            page.put("next_batch", Integer.toString(offset + chunk.size()));
         }
         return offset > 0 ? page.put("prev_batch", Integer.toString(Math.max(0, offset - pageSize))) : page;
     }
 
     private ObjectNode listLocalRooms(JsonFields query) {
         String searchTerm = query.getString("search_term", "").toLowerCase(Locale.ROOT);
-        List<ObjectNode> matches = publishedRooms.list().stream()
-                .map(entry -> context.rooms()
-                        .findRoom(RoomId.parse(entry.get("room_id").stringValue())))
-                .filter(room -> room != null && room.getServers().isJoined(context.serverName()))
-                .map(room -> describeRoom(requireNonNull(room)))
-                .filter(room -> TEXT_PROPERTIES.stream()
-                        .anyMatch(name -> room.path(name)
-                                .stringValue("")
-                                .toLowerCase(Locale.ROOT)
-                                .contains(searchTerm)))
-                .sorted(Comparator.comparingInt(
-                        room -> -room.get("num_joined_members").intValue()))
-                .toList();
+        Set<@Nullable String> roomTypes = parseRoomTypes(query);
+        // No room belongs to a third-party network.
+        List<PublishedRooms.Listing> matches = query.getBoolean("third_party", false)
+                ? List.of()
+                : publishedRooms.selectListings(listing -> listing.searchText().contains(searchTerm)
+                        && (roomTypes.isEmpty() || roomTypes.contains(listing.roomType())));
         ObjectNode result = JsonFields.createObject().put("total", matches.size());
-        result.putArray("rooms")
-                .addAll(matches.stream()
-                        .skip(query.getCount("offset", 0))
-                        .limit(Math.min(query.getCount("limit", MAX_PAGE_SIZE), MAX_PAGE_SIZE))
-                        .toList());
+        ArrayNode rooms = result.putArray("rooms");
+        int startIndex = Math.min(query.getCount("offset", 0), matches.size());
+        int endIndex =
+                Math.min(startIndex + Math.min(query.getCount("limit", MAX_PAGE_SIZE), MAX_PAGE_SIZE), matches.size());
+        int byteCount = 0;
+        for (int index = startIndex; index < endIndex && byteCount < MAX_PAGE_BYTES; index++) {
+            rooms.add(matches.get(index).json());
+            byteCount += JsonFields.serializeValue(matches.get(index).json()).length;
+        }
         return result;
-    }
-
-    private ObjectNode describeRoom(Room room) {
-        int[] joinedCount = {0};
-        room.getCurrentState().forEach(event -> joinedCount[0] += event.getMembership() == Membership.JOIN ? 1 : 0);
-        return JsonFields.createObject()
-                .put("room_id", room.getId().toString())
-                .put("num_joined_members", joinedCount[0])
-                .put("join_rule", room.getCurrentState().getJoinRule())
-                .put("world_readable", RoomAccess.isWorldReadable(room))
-                .put("name", findText(room, "m.room.name", "name"))
-                .put("topic", findText(room, "m.room.topic", "topic"))
-                .put("canonical_alias", findText(room, Aliases.CANONICAL_ALIAS_TYPE, "alias"));
-    }
-
-    private @Nullable String findText(Room room, String type, String property) {
-        StateEvent event = room.getCurrentState().get(type, "");
-        if (event == null) {
-            return null;
-        }
-        RoomView view = views.apply(room);
-        ShownEvent shown = view.showContent(event.getPosition(), view.createDependencies());
-        String text = shown.redaction() != null
-                ? ""
-                : Contents.parseContent(shown.body()).path(property).stringValue("");
-        if (text.length() > MAX_TEXT_LENGTH) {
-            return text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH + 1, -1));
-        }
-        return text.isEmpty() ? null : text;
     }
 
     private Room getRoom(Request request) {
