@@ -334,6 +334,11 @@ public final class PeerManager {
         listener.onPeerChanged(connection.getPeer());
     }
 
+    /** Connects to the seeds, which may have a descriptor that this server lacks. */
+    public void requestDirectory() {
+        seedDialer.requestConnections();
+    }
+
     void requestDirectory(Peer peer) {
         if (peer.descriptor == null) {
             seedDialer.requestConnections();

@@ -26,6 +26,11 @@ public sealed interface Message {
     /** A message of a later version, which is skipped. */
     record Unknown(int type) implements Message {}
 
+    /** The answer to a message about one event. */
+    sealed interface Answer extends RoomMessage {
+        EventId eventId();
+    }
+
     /** Asks for an immediate {@link Pong}. */
     record Ping() implements Message {}
 
@@ -190,18 +195,46 @@ public sealed interface Message {
     }
 
     /**
-     * Answers an {@link Offer} or {@link Invite}.
+     * Answers an {@link Offer}.
      *
      * @param settled whether the message need not be repeated
      * @param tips all tips of the sender, or none
      */
-    record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements RoomMessage {}
+    record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements Answer {}
+
+    /** Replaces the receiver's copy of {@code invite}, if it still has one. */
+    record InviteUpdate(Invite invite) implements RoomMessage {
+        @Override
+        public RoomId roomId() {
+            return invite.roomId();
+        }
+    }
+
+    /** Answers an {@link Invite} or {@link InviteUpdate}, once its effect is durable. */
+    record InviteReceipt(RoomId roomId, EventId eventId, InviteStatus status) implements Answer {}
+
+    /** What became of an invite at its user's server. */
+    enum InviteStatus {
+        /** The user has the invite, or has answered it. */
+        STORED,
+        /** The invite is stored, and the user has no account yet. */
+        UNKNOWN_USER,
+        /** The invite is not stored, and should be sent again. */
+        INBOX_FULL,
+        /** The invite is not stored, and should not be sent again. */
+        DROPPED,
+        /** Confirms a withdrawal. */
+        WITHDRAWN
+    }
 
     /** Says that the receiver is not in the room, by an event of {@code writerName} that the sender cannot prove. */
     record RemovalHint(RoomId roomId, String writerName) implements RoomMessage {}
 
     /** Asks which servers behind an eager link hold an event. Answered by a {@link Response} with their name hashes. */
     record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
+
+    /** A message that sets up or carries a relayed connection. */
+    record Relay(RelayMessage body) implements Message {}
 
     /** An opaque request of the client API. */
     record Query(int requestId, byte[] payload) implements Message {

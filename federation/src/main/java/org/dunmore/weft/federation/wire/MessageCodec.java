@@ -110,10 +110,13 @@ public final class MessageCodec {
                         .writeSizedBytes(m.content())
                         .writeBytes(m.signature());
             case Offer m -> m.eventId().write(writeHeader(26, m, out));
-            case Invite m ->
-                writeHeader(27, m, out)
-                        .writeBytes(m.eventId().toBytes())
-                        .writeList(m.strippedState(), MessageCodec::writeStrippedEvent);
+            case Invite m -> writeInvite(m, writeHeader(27, m, out));
+            case Message.InviteUpdate m -> writeInvite(m.invite(), writeHeader(40, m, out));
+            case Message.InviteReceipt m ->
+                writeEnum(
+                        m.status(),
+                        writeHeader(41, m, out).writeBytes(m.eventId().toBytes()));
+            case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
                 writeHeader(28, m, out)
                         .writeBytes(m.eventId().toBytes())
@@ -158,6 +161,11 @@ public final class MessageCodec {
                         in.readVarint(PackCodec.MAX_BYTES, "offset"),
                         in.readSizedBytes(PackChunk.MAX_BYTES, "chunk length"));
             case 7 -> new StreamStatus(in.readVarint(), readEnum(Status.values(), in));
+            case 40 -> new Message.InviteUpdate(readInvite(in));
+            case 41 ->
+                new Message.InviteReceipt(
+                        RoomId.read(in), EventId.read(in), readEnum(Message.InviteStatus.values(), in));
+            case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));
             case 13 -> new RoomListRequest(in.readVarint());
@@ -195,11 +203,7 @@ public final class MessageCodec {
                         in.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "content length"),
                         in.readBytes(Ed25519.SIGNATURE_BYTES));
             case 26 -> new Offer(RoomId.read(in), EventId.read(in));
-            case 27 ->
-                new Invite(
-                        RoomId.read(in),
-                        EventId.read(in),
-                        in.readList(Invite.MAX_STATE_EVENTS, "stripped event count", MessageCodec::readStrippedEvent));
+            case 27 -> readInvite(in);
             case 28 -> new Receipt(RoomId.read(in), EventId.read(in), in.readBoolean(), readTips(in));
             case 29 ->
                 new HoldersQuery(RoomId.read(in), in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
@@ -210,6 +214,17 @@ public final class MessageCodec {
     private static ByteWriter writeHeader(int type, RoomMessage message, ByteWriter out) {
         message.roomId().write(out.writeByte(type));
         return out;
+    }
+
+    private static void writeInvite(Invite invite, ByteWriter out) {
+        out.writeBytes(invite.eventId().toBytes()).writeList(invite.strippedState(), MessageCodec::writeStrippedEvent);
+    }
+
+    private static Invite readInvite(ByteReader in) {
+        return new Invite(
+                RoomId.read(in),
+                EventId.read(in),
+                in.readList(Invite.MAX_STATE_EVENTS, "stripped event count", MessageCodec::readStrippedEvent));
     }
 
     private static void writeSubscribe(Subscribe message, ByteWriter out) {
