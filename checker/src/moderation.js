@@ -68,7 +68,7 @@ export class PossibleModeration {
     this.sealedEvents = room.findOutsidePasts(seals, (seal) => {
       const ignored = findIgnoredEvent(room, seal);
       const events = this.eventsBySealKey.get(seal.stateKey) ?? [];
-      return ignored ? events.filter((event) => !includesEvent(event.frontierAfter, ignored)) : events;
+      return ignored ? events.filter((event) => room.stateGraph.ignoresEvent(event.frontierAfter, ignored)) : events;
     });
     this.voidableEvents = new Set([...this.sealedEvents.values()].flat());
     for (const [seal, events] of this.sealedEvents) for (const event of events) this.#addRemoval(event, seal);

@@ -140,7 +140,8 @@ export class Room {
       !previous || (previous.origin === origin && previous.sequence === sequence - 1),
       "previous has another origin, or a sequence other than sequence - 1",
     );
-    const frontier = this.stateGraph.mergeFrontiers(cited.map((event) => event.frontierAfter));
+    const merged = this.stateGraph.mergeFrontiers(cited.map((event) => event.frontierAfter));
+    const frontier = this.stateGraph.getFrontierBefore(merged, exported.format);
     /** @type {RoomEvent} */
     const event = {
       room: this,

@@ -226,7 +226,8 @@ public final class PackImport {
         if (body.erasure() != null) {
             checkErasure(index, body.erasure().proof());
         }
-        int frontierBefore = mergeParentFrontiers(entry.references());
+        int frontierBefore =
+                room.getStateGraph().getFrontierBefore(mergeParentFrontiers(entry.references()), entry.format());
         int frontierAfter = frontierBefore;
         if (author.senderKey == null) {
             author.senderKey = room.getStateGraph().findUser(body.sender().userId());

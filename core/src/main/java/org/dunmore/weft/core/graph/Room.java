@@ -254,7 +254,8 @@ public final class Room {
         Arrays.setAll(frontiers, i -> getEvent(positions[i]).getFrontierAfter());
         return positions.length == 0
                 ? StateGraph.EMPTY_FRONTIER
-                : stateGraph.mergeFrontiers(frontiers, frontiers.length);
+                : stateGraph.getFrontierBefore(
+                        stateGraph.mergeFrontiers(frontiers, frontiers.length), Event.CURRENT_FORMAT);
     }
 
     private void updateCurrentFrontier() {
