@@ -136,6 +136,9 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom());
+        if (database.wasCopied()) {
+            node.getRecovery().suspectLoss();
+        }
         ProtocolDriver newDriver = new ProtocolDriver(
                 decorator.decorateNode(node, setup),
                 eventLoop,

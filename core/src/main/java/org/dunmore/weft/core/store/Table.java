@@ -11,7 +11,8 @@ public enum Table {
     EARLIER_REDACTIONS_QUEUED(0x0E),
     PURGE_SCHEDULE(0x0F),
     DATA_LOSS(0x03),
-    DATA_LOCATION(0x04),
+    ARCHIVED_TAGS(0x04),
+    RECOVERED_TAGS(0x05),
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),

@@ -22,6 +22,8 @@ import org.dunmore.weft.federation.wire.Message.RoomList;
 import org.dunmore.weft.federation.wire.Message.RoomListRequest;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
 import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
+import org.dunmore.weft.federation.wire.Message.TagAction;
+import org.dunmore.weft.federation.wire.Message.TransactionTags;
 import org.jspecify.annotations.Nullable;
 
 /** The comparison of this server's rooms with one peer's list, across that peer's connections. */
@@ -61,12 +63,14 @@ final class PeerComparison {
     /** The held or proven rooms that the peer has listed. Each counts as progress only once. */
     private final Set<RoomId> creditedRoomIds = new HashSet<>();
 
-    private final Backoff listBackoff = new Backoff(1000, 60_000);
+    private final Backoff listBackoff = new Backoff(100, 60_000);
     private @Nullable Connection listConnection;
     private boolean listRequired = true;
     private boolean awaitsPage;
     private int nextCursor;
     private boolean listed;
+    private @Nullable Connection tagsConnection;
+    private boolean tagsReceived;
 
     /** Clients wait for this peer until then at most. Only the delivery of rooms and events postpones it. */
     private long deadlineMillis;
@@ -88,7 +92,7 @@ final class PeerComparison {
 
     /** Returns whether a page or a listed event is outstanding on an open connection. */
     boolean isActive() {
-        return peer.isConnected() && (listRequired || isListing() || !differences.isEmpty());
+        return peer.isConnected() && (listRequired || needsTags() || isListing() || !differences.isEmpty());
     }
 
     /** Returns whether clients should wait for this comparison. */
@@ -99,7 +103,16 @@ final class PeerComparison {
     /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
     boolean isRestoring(RoomId roomId) {
         Difference difference = differences.get(roomId);
-        return difference != null && (difference.proven || difference.awaitsProof) && isAwaited();
+        boolean expectsEvents = difference != null && (difference.proven || difference.awaitsProof);
+        boolean expectsTags = needsTags() && completeness.wasIncomplete(roomId) && creditedRoomIds.contains(roomId);
+        return awaited && (expectsEvents || expectsTags);
+    }
+
+    /** Returns whether returned transaction tags are the first answer to a request. */
+    boolean acceptTags() {
+        boolean expected = tagsConnection != null && !tagsReceived;
+        tagsReceived |= expected;
+        return expected;
     }
 
     /** Requests the list again, because the peer has mentioned {@code roomId}, which this server does not hold. */
@@ -121,7 +134,7 @@ final class PeerComparison {
                             !difference.awaitsProof && !completeness.isUncompared(difference.listed.roomId()));
         }
         Connection connection = peer.getConnection();
-        awaited = !stalled && connection != null && expectsData(connection, now);
+        awaited = !stalled && connection != null && !connection.isOverdue() && expectsData(connection, now);
         if (connection == null) {
             return;
         }
@@ -130,6 +143,10 @@ final class PeerComparison {
             listRequired |= isListing() || !differences.isEmpty();
             awaitsPage = false;
             nextCursor = 0;
+        }
+        if (needsTags() && !connection.equals(tagsConnection)) {
+            tagsConnection = connection;
+            connection.sendMessage(new TransactionTags(TagAction.REQUEST, new byte[0]));
         }
         if (listRequired && now >= listBackoff.getEndMillis()) {
             listRequired = false;
@@ -181,7 +198,7 @@ final class PeerComparison {
 
     /** Without a sign of a loss, other servers' events are an ordinary gap, for which clients wait only briefly. */
     private boolean expectsData(Connection connection, long now) {
-        if (listed && differences.isEmpty()) {
+        if (listed && differences.isEmpty() && !needsTags()) {
             return false;
         }
         return recovery.isLossSuspected()
@@ -193,6 +210,12 @@ final class PeerComparison {
     private void postponeDeadline(long millis) {
         long now = context.scheduler().getNow();
         deadlineMillis = Math.min(Math.max(deadlineMillis, now) + millis, now + TIMEOUT_MILLIS);
+    }
+
+    private boolean needsTags() {
+        return !tagsReceived
+                && !creditedRoomIds.isEmpty()
+                && recovery.getStatus().dataLoss() != null;
     }
 
     private boolean isListing() {

@@ -2,6 +2,8 @@ package org.dunmore.weft.federation.recovery;
 
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the client API when the stored data is complete enough to answer from. */
@@ -16,4 +18,11 @@ public interface RecoveryGate {
     boolean isRecovering(RoomId roomId);
 
     RecoveryStatus getStatus();
+
+    /** Lets other servers keep the fact that the request {@code transaction} created {@code event}. */
+    void recordTransaction(Room room, byte[] transaction, StoredEvent event);
+
+    /** Returns the event that {@code transaction} created before a data loss, if it and its tag are back. */
+    @Nullable
+    StoredEvent findRecoveredEvent(Room room, byte[] transaction);
 }

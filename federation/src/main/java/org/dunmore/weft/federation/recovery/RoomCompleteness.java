@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.recovery;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class RoomCompleteness {
 
     private final RoomRegistry rooms;
     private final Set<RoomId> uncomparedRoomIds = new LinkedHashSet<>();
+    private final Set<RoomId> everIncompleteRoomIds = new HashSet<>();
     private final Map<RoomId, MissingEvent> missingEvents = new LinkedHashMap<>();
 
     RoomCompleteness(RoomRegistry rooms) {
@@ -38,6 +40,10 @@ final class RoomCompleteness {
 
     boolean isIncomplete(RoomId roomId) {
         return missingEvents.containsKey(roomId);
+    }
+
+    boolean wasIncomplete(RoomId roomId) {
+        return everIncompleteRoomIds.contains(roomId);
     }
 
     int getUncomparedCount() {
@@ -70,6 +76,7 @@ final class RoomCompleteness {
 
     void recordMissingEvent(RoomId roomId, EventId eventId) {
         uncomparedRoomIds.add(roomId);
+        everIncompleteRoomIds.add(roomId);
         missingEvents.put(roomId, new MissingEvent(eventId));
     }
 

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -23,6 +25,8 @@ import org.dunmore.weft.federation.wire.Message.RoomList;
 import org.dunmore.weft.federation.wire.Message.RoomListRequest;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
 import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
+import org.dunmore.weft.federation.wire.Message.TagAction;
+import org.dunmore.weft.federation.wire.Message.TransactionTags;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +78,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final Network network;
     private final RoomCompleteness completeness;
     private final RoomLister lister;
+    private final TransactionBackup transactions;
     private final DirectorySweep sweep;
     private final Alarm alarm;
     private final long startMillis;
@@ -89,6 +94,10 @@ public final class RoomRecovery implements RecoveryGate {
     private boolean recovering;
     private boolean lossSuspected;
     private boolean waiting = true;
+
+    /** Whether the wait after the start has ended. From then on a held room waits only for events of this server. */
+    private boolean serving;
+
     private long lastContactMillis;
     private long lastUpdateMillis;
     private long remainingWaitMillis = MAX_WAIT_MILLIS;
@@ -112,6 +121,7 @@ public final class RoomRecovery implements RecoveryGate {
         startedWithoutPeers =
                 network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
         completeness = new RoomCompleteness(context.rooms());
+        transactions = new TransactionBackup(context);
         lister = new RoomLister(context);
         alarm = new Alarm(scheduler, this::updateRecovery);
         sweep = new DirectorySweep(context, this, completeness, network);
@@ -125,7 +135,9 @@ public final class RoomRecovery implements RecoveryGate {
         }
         return writtenRoomIds.contains(roomId)
                 || (context.rooms().findRoom(roomId) != null
-                        && !completeness.isUncompared(roomId)
+                        && (serving || !completeness.isUncompared(roomId))
+                        // A member that is about to connect may hold the tags of the returned events.
+                        && !(completeness.wasIncomplete(roomId) && awaitsContact(scheduler.getNow()))
                         && comparisons.values().stream().noneMatch(comparison -> comparison.isRestoring(roomId)));
     }
 
@@ -161,6 +173,16 @@ public final class RoomRecovery implements RecoveryGate {
                 dataLoss, recovering, completeness.getUncomparedCount(), completeness.getIncompleteCount());
     }
 
+    @Override
+    public void recordTransaction(Room room, byte[] transaction, StoredEvent event) {
+        transactions.recordTransaction(room, transaction, event);
+    }
+
+    @Override
+    public @Nullable StoredEvent findRecoveredEvent(Room room, byte[] transaction) {
+        return transactions.findRecoveredEvent(room, transaction);
+    }
+
     /** Makes the comparison cover every server, and wait as long as it progresses, on a sign of a loss that is no proof. */
     public void suspectLoss() {
         if (!lossSuspected) {
@@ -175,6 +197,7 @@ public final class RoomRecovery implements RecoveryGate {
     public void handleConnected(Connection connection) {
         Peer peer = connection.getPeer();
         handlePeerChanged(peer);
+        transactions.handleConnected(connection);
         if (lossSuspected
                 || comparisons.containsKey(peer)
                 || sweep.hasDialed(peer)
@@ -215,6 +238,10 @@ public final class RoomRecovery implements RecoveryGate {
                 alarm.wakeNow();
                 yield openComparison(peer).handleRoomList(connection, page);
             }
+            case TransactionTags tags ->
+                tags.action() != TagAction.RETURN || openComparison(peer).acceptTags()
+                        ? transactions.handleTags(connection, tags)
+                        : tags.tags().length / TransactionTags.TAG_BYTES;
             case RoomProof proof -> openComparison(peer).handleRoomProof(connection, proof);
         };
     }
@@ -281,6 +308,7 @@ public final class RoomRecovery implements RecoveryGate {
         waiting = (waiting || recovering)
                 && remainingWaitMillis > 0
                 && (awaitsContact(now) || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
+        serving |= !waiting;
         if (recovering && !waiting && isComplete()) {
             LOG.info("recovery finished: every shared room has been compared with another member");
             recovering = false;

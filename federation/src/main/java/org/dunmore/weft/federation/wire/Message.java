@@ -179,6 +179,19 @@ public sealed interface Message {
         public static final int MAX_TIPS = 4;
     }
 
+    /** Opaque tags from which a server rebuilds its transaction IDs after a loss of its disk. */
+    record TransactionTags(TagAction action, byte[] tags) implements RecoveryMessage {
+        public static final int TAG_BYTES = 16;
+        public static final int MAX_BYTES = 128 << 10;
+    }
+
+    /** The owner of tags sends the first two, and their holder answers {@link #REQUEST} with the third. */
+    enum TagAction {
+        STORE,
+        REQUEST,
+        RETURN
+    }
+
     record RoomProofRequest(RoomId roomId) implements RecoveryMessage {}
 
     /** An event that the receiver once signed, which shows a server with an empty disk that the room is its own. */

@@ -47,6 +47,8 @@ import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.TagAction;
+import org.dunmore.weft.federation.wire.Message.TransactionTags;
 import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
@@ -80,6 +82,7 @@ public final class MessageCodec {
             case StreamStatus m -> writeEnum(m.status(), out.writeByte(7).writeVarint(m.streamId()));
             case Query m -> out.writeByte(8).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case Response m -> out.writeByte(9).writeVarint(m.requestId()).writeSizedBytes(m.payload());
+            case TransactionTags m -> writeEnum(m.action(), out.writeByte(12).writeSizedBytes(m.tags()));
             case RoomListRequest m -> out.writeByte(13).writeVarint(m.cursor());
             case RoomList m ->
                 out.writeByte(14)
@@ -168,6 +171,10 @@ public final class MessageCodec {
             case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));
+            case 12 -> {
+                byte[] tags = in.readSizedBytes(TransactionTags.MAX_BYTES, "length of tags");
+                yield new TransactionTags(readEnum(TagAction.values(), in), tags);
+            }
             case 13 -> new RoomListRequest(in.readVarint());
             case 14 ->
                 new RoomList(

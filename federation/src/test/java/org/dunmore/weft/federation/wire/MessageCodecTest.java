@@ -41,6 +41,8 @@ import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.TagAction;
+import org.dunmore.weft.federation.wire.Message.TransactionTags;
 import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
@@ -79,6 +81,7 @@ class MessageCodecTest {
             new RoomList(
                     List.of(new ListedRoom(room, id, List.of(id)), new ListedRoom(room, null, List.of())), 7, 1500),
             new RoomProofRequest(room),
+            new TransactionTags(TagAction.RETURN, bytes),
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
             new Message.InviteUpdate(new Invite(room, id, List.of())),

@@ -50,6 +50,9 @@ final class RandomWorkload {
     /** P3: a server that has run this long confirms a send without waiting for any other. */
     private static final long RECOVERY_MILLIS = 2000;
 
+    /** The same for a server that has reached another since its start, and must first compare its rooms. */
+    private static final long COMPARISON_MILLIS = 12_000;
+
     /** The same in a room that the server did not hold at its start, and may be fetching back. */
     private static final long ROOM_RECOVERY_MILLIS = 35_000;
 
@@ -230,11 +233,14 @@ final class RandomWorkload {
             return user.sendMessages(roomId, CHECKPOINT_EVENT_COUNT - random.nextInt(30), 10);
         }
         ServerProcess process = user.server().getProcess();
+        boolean reachedPeer =
+                process.getNode().getPeerStatuses().stream().anyMatch(peer -> peer.roundTripMillis() >= 0);
+        long startupMillis = reachedPeer ? COMPARISON_MILLIS : RECOVERY_MILLIS;
         CompletableFuture<?> response = user.sendMessage(roomId);
         if (user.server().isHonest()
                 && isJoined(user, roomId)
                 && process.getMonotonicMillis()
-                        > (process.hasStartedWith(roomId) ? RECOVERY_MILLIS : ROOM_RECOVERY_MILLIS)) {
+                        > (process.hasStartedWith(roomId) ? startupMillis : ROOM_RECOVERY_MILLIS)) {
             int pauseCount = process.getPauseCount();
             boolean paused = process.isPaused();
             simulation.scheduleAction(CONFIRMATION_TIMEOUT_MILLIS, () -> {

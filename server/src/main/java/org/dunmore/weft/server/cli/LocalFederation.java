@@ -31,7 +31,9 @@ final class LocalFederation implements AutoCloseable {
 
     LocalFederation(Path directory) {
         this.directory = directory;
-        runCommand("federation", "create", "--dir", getRootDirectory());
+        if (!Files.exists(getRootDirectory())) {
+            runCommand("federation", "create", "--dir", getRootDirectory());
+        }
     }
 
     /** Returns the output of a command line. Throws {@link ConfigException} with that output if the command fails. */
@@ -86,17 +88,22 @@ final class LocalFederation implements AutoCloseable {
                 getRootDirectory(),
                 directory.resolve(name).resolve("server.csr"));
         editConfig(name, "registration = \"closed\"", "registration = \"open\"\nrate_limit = false");
-        ListenAddresses bound = startServer(name).getAddresses();
-        // The file lists the listeners in this order. Commands and restarts need the bound ports in it.
-        for (var address : List.of(bound.federation(), bound.client(), bound.admin())) {
-            editConfig(name, ANY_LOOPBACK_PORT, HostAndPort.format(address));
-        }
+        startOnFreePorts(name);
         waitUntil(() -> runningServers.size() == 1
                 || createAdminClient(name)
                         .get("/status")
                         .path("peers")
                         .valueStream()
                         .anyMatch(peer -> peer.path("connected").asBoolean()));
+    }
+
+    /** Starts a server whose configuration has the port 0, and writes the bound ports there. */
+    void startOnFreePorts(String name) throws IOException {
+        ListenAddresses bound = startServer(name).getAddresses();
+        // The file lists the listeners in this order. Commands and restarts need the bound ports in it.
+        for (var address : List.of(bound.federation(), bound.client(), bound.admin())) {
+            editConfig(name, ANY_LOOPBACK_PORT, HostAndPort.format(address));
+        }
     }
 
     /** Replaces the first occurrence of {@code oldText}. */
@@ -121,11 +128,14 @@ final class LocalFederation implements AutoCloseable {
 
     /** Registers a user without a password, and returns a client of the Matrix API with that user's token. */
     JsonClient registerUser(String name, String username) {
-        JsonClient anonymous = JsonClient.forAddress(
-                ServerConfig.load(getConfigFile(name)).client().listen(), "/_matrix/client/v3", "");
-        JsonNode session =
-                anonymous.post("/register", Map.of("username", username, "auth", Map.of("type", "m.login.dummy")));
-        return new JsonClient(anonymous.baseUrl(), session.path("access_token").asString());
+        JsonNode session = createClient(name, "")
+                .post("/register", Map.of("username", username, "auth", Map.of("type", "m.login.dummy")));
+        return createClient(name, session.path("access_token").asString());
+    }
+
+    JsonClient createClient(String name, String accessToken) {
+        return JsonClient.forAddress(
+                ServerConfig.load(getConfigFile(name)).client().listen(), "/_matrix/client/v3", accessToken);
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.room.Aliases;
+import org.dunmore.weft.server.client.room.CatchUpInterceptor;
 import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
 import org.dunmore.weft.server.client.room.MembershipEndpoints;
 import org.dunmore.weft.server.client.room.Memberships;
@@ -48,6 +49,7 @@ public final class ClientApi {
         new RegistrationEndpoints(context, accounts, devices, registrationTokens).addRoutes(router);
         new LoginEndpoints(context, accounts, devices).addRoutes(routes);
 
+        router.setInterceptor(new CatchUpInterceptor(context, routes));
         RoomAccess rooms = new RoomAccess(context);
         RemoteQueries queries = new RemoteQueries(context);
         Profiles profiles = new Profiles(context, rooms, accounts, queries);
@@ -55,7 +57,7 @@ public final class ClientApi {
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
         Memberships memberships = new Memberships(context, rooms, accounts, profiles);
-        Transactions transactions = new Transactions(context.store());
+        Transactions transactions = new Transactions(context);
         profiles.addRoutes(routes);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Proxy;
-import org.dunmore.weft.server.storage.FileSearch;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -27,6 +26,7 @@ import org.dunmore.weft.server.Server;
 import org.dunmore.weft.server.SystemTime;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.FileSearch;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.RocksDBException;
 

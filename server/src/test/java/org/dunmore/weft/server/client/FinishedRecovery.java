@@ -2,12 +2,22 @@ package org.dunmore.weft.server.client;
 
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The recovery of a server that has lost nothing. */
 public final class FinishedRecovery implements RecoveryGate {
+    @Override
+    public void recordTransaction(Room room, byte[] transaction, StoredEvent event) {}
+
+    @Override
+    public @Nullable StoredEvent findRecoveredEvent(Room room, byte[] transaction) {
+        return null;
+    }
+
     @Override
     public boolean isReady(@Nullable RoomId roomId) {
         return true;

@@ -82,8 +82,11 @@ public final class SendEndpoints {
             if (type.equals(EventTypes.REDACTION)) {
                 requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
             }
-            StoredEvent event = rooms.authorEvent(room, session.userId(), type, null, content.object());
-            transactions.storeTransaction(room, transaction, event.getPosition());
+            StoredEvent event = transactions.runTransaction(
+                    room,
+                    transaction,
+                    request.getBody(),
+                    () -> rooms.authorEvent(room, session.userId(), type, null, content.object()));
             return createResponse(event);
         });
     }

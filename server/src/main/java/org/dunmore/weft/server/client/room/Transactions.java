@@ -1,10 +1,14 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
     private final KeyValueStore store;
 
-    public Transactions(KeyValueStore store) {
-        this.store = store;
+    private final RecoveryGate recovery;
+
+    public Transactions(ServerContext context) {
+        store = context.store();
+        recovery = context.gateway().getRecovery();
     }
 
     /** Returns the transaction ID with which {@code deviceId} of its sender sent an event, or null. */
@@ -35,7 +42,28 @@ public final class Transactions {
         return value == null ? -1 : new ByteReader(value).readVarint();
     }
 
-    void storeTransaction(Room room, Transaction transaction, int position) {
+    /** Returns the event of {@code transaction} that came back after a data loss, or else the new one from {@code author}. */
+    StoredEvent runTransaction(Room room, Transaction transaction, byte[] requestBody, Supplier<StoredEvent> author) {
+        // The device number does not survive a loss. The body keeps a new device that reuses both IDs from losing a
+        // message.
+        byte[] request = new ByteWriter(256)
+                .writeString(room.getId().toString())
+                .writeString(transaction.session().userId())
+                .writeString(transaction.session().deviceId())
+                .writeString(transaction.endpoint())
+                .writeString(transaction.id())
+                .writeBytes(requestBody)
+                .toByteArray();
+        StoredEvent event = recovery.findRecoveredEvent(room, request);
+        if (event == null) {
+            event = author.get();
+            recovery.recordTransaction(room, request, event);
+        }
+        storeTransaction(room, transaction, event.getPosition());
+        return event;
+    }
+
+    private void storeTransaction(Room room, Transaction transaction, int position) {
         store.put(
                 createKey(room, transaction),
                 new ByteWriter(5).writeVarint(position).toByteArray());

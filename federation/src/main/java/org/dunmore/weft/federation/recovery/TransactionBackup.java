@@ -1,0 +1,214 @@
+package org.dunmore.weft.federation.recovery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.TagAction;
+import org.dunmore.weft.federation.wire.Message.TransactionTags;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the link from a client's transaction to its event across a loss of the disk, as a tag that nearby members hold
+ * (journal/transactions-after-restore.md).
+ *
+ * <p>A tag is two words. The second is the event's sequence and 32 bits of its ID, masked by the transaction's keyed hash.
+ * The first is another part of that hash, masked by the keyed hash of the second. So a holder can neither read nor alter it.
+ */
+final class TransactionBackup {
+    static final int TAGS_PER_SECOND = 200;
+
+    private static final int BURST_TAG_COUNT = 4096;
+
+    /** How many of the newest tags wait while no member is connected or the rate is exceeded. */
+    private static final int MAX_WAITING_TAGS = 256;
+
+    private static final int NEAR_HOLDER_COUNT = 2;
+    private static final long RETRY_MILLIS = 1000;
+
+    private record Tag(Room room, long maskedKey, long maskedEvent) {}
+
+    private final NodeContext context;
+    private final TagArchive archive;
+    private final Alarm retryAlarm;
+    private final byte[] secret;
+    private final TokenBucket budget = new TokenBucket(TAGS_PER_SECOND, BURST_TAG_COUNT);
+    private final ArrayDeque<Tag> waitingTags = new ArrayDeque<>();
+    private final List<Connection> connections = new ArrayList<>();
+    private boolean sendScheduled;
+    private boolean hasRecoveredTags;
+
+    TransactionBackup(NodeContext context) {
+        this.context = context;
+        archive = new TagArchive(context.store());
+        retryAlarm = new Alarm(context.scheduler(), this::sendWaitingTags);
+        // Ed25519 is deterministic, so the secret survives with the key file.
+        secret = Sha256.hash(context.identity().signingKey().sign("weft transaction tag secret".getBytes(UTF_8)));
+        context.store().scanPrefix(Table.RECOVERED_TAGS.createKey(), (_, _) -> {
+            hasRecoveredTags = true;
+            return false;
+        });
+    }
+
+    /** The tag leaves after the same sync as its event, so that both share a packet. */
+    void recordTransaction(Room room, byte[] transaction, StoredEvent event) {
+        ByteBuffer hash = hashWithSecret(transaction);
+        long maskedEvent = abbreviateEvent(event) ^ hash.getLong(Long.BYTES);
+        waitingTags.add(new Tag(room, hash.getLong(0) ^ getKeyMask(maskedEvent), maskedEvent));
+        if (waitingTags.size() > BURST_TAG_COUNT) {
+            waitingTags.remove();
+        }
+        if (!sendScheduled) {
+            sendScheduled = true;
+            context.scheduler().runAfterSync(() -> {
+                sendScheduled = false;
+                sendWaitingTags();
+            });
+        }
+    }
+
+    @Nullable
+    StoredEvent findRecoveredEvent(Room room, byte[] transaction) {
+        Origin origin = context.rooms().findOwnOrigin(room);
+        if (!hasRecoveredTags || origin == null) {
+            return null;
+        }
+        ByteBuffer hash = hashWithSecret(transaction);
+        byte[] maskedEvent = context.store().get(createKey(hash.getLong(0)));
+        if (maskedEvent == null) {
+            return null;
+        }
+        long abbreviation = new ByteReader(maskedEvent).readLong() ^ hash.getLong(Long.BYTES);
+        int sequence = (int) (abbreviation >>> Integer.SIZE);
+        for (Branch branch : origin.getBranches()) {
+            for (int position = room.getChains().findSamplePosition(branch, sequence);
+                    position <= branch.getHeadPosition();
+                    position++) {
+                StoredEvent event = room.getEvent(position);
+                if (event.getBranchIndex() == branch.getIndex() && event.getSequence() >= sequence) {
+                    if (abbreviateEvent(event) == abbreviation) {
+                        return event;
+                    }
+                    break;
+                }
+            }
+        }
+        return null;
+    }
+
+    void handleConnected(Connection connection) {
+        connections.removeIf(other -> !other.isOpen());
+        connections.add(connection);
+        sendWaitingTags();
+    }
+
+    /** Returns the cost. The caller must drop a {@code RETURN} that it did not request. */
+    long handleTags(Connection connection, TransactionTags message) {
+        byte[] tags = message.tags();
+        if (tags.length % TransactionTags.TAG_BYTES != 0) {
+            throw new MalformedDataException(
+                    "length of tags is " + tags.length + ", not a multiple of " + TransactionTags.TAG_BYTES);
+        }
+        switch (message.action()) {
+            case STORE ->
+                archive.storeTags(
+                        connection.getPeer(), tags, context.scheduler().getNow());
+            case REQUEST -> {
+                tags = archive.readLatestTags(connection.getPeer());
+                connection.sendMessage(new TransactionTags(TagAction.RETURN, tags));
+            }
+            case RETURN -> storeRecoveredTags(ByteBuffer.wrap(tags));
+        }
+        return tags.length / TransactionTags.TAG_BYTES;
+    }
+
+    private void storeRecoveredTags(ByteBuffer tags) {
+        hasRecoveredTags |= tags.hasRemaining();
+        while (tags.hasRemaining()) {
+            long maskedKey = tags.getLong();
+            long maskedEvent = tags.getLong();
+            context.store().put(createKey(maskedKey ^ getKeyMask(maskedEvent)), toBytes(maskedEvent));
+        }
+    }
+
+    private void sendWaitingTags() {
+        long now = context.scheduler().getNow();
+        if (budget.getAvailableMillis(now) > now) {
+            retryAlarm.wakeAfter(RETRY_MILLIS);
+        } else {
+            Map<Room, List<Connection>> holders = new HashMap<>();
+            Map<Connection, ByteWriter> batches = new LinkedHashMap<>();
+            int previousCount = waitingTags.size();
+            waitingTags.removeIf(tag -> {
+                List<Connection> targets = holders.computeIfAbsent(tag.room, this::selectHolders);
+                targets.forEach(
+                        target -> batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
+                                .writeLong(tag.maskedKey)
+                                .writeLong(tag.maskedEvent));
+                return !targets.isEmpty()
+                        || tag.room.getServers().getJoinedServers().size() <= 1;
+            });
+            budget.spendTokens(now, previousCount - waitingTags.size());
+            batches.forEach(
+                    (target, batch) -> target.sendMessage(new TransactionTags(TagAction.STORE, batch.toByteArray())));
+        }
+        while (waitingTags.size() > MAX_WAITING_TAGS) {
+            waitingTags.remove();
+        }
+    }
+
+    /** Among equally near members the busiest connections come first, since they most likely carry the event too. */
+    private List<Connection> selectHolders(Room room) {
+        List<Connection> members = connections.stream()
+                .filter(connection -> connection.isOpen()
+                        && room.getServers().isJoined(connection.getPeer().getName()))
+                .sorted(Comparator.comparing(
+                                (Connection connection) -> connection.getPeer().isShared())
+                        .thenComparingInt(connection -> -connection.getWriteRate()))
+                .limit(NEAR_HOLDER_COUNT)
+                .toList();
+        return !members.isEmpty() && members.getLast().getPeer().isShared() ? members.subList(0, 1) : members;
+    }
+
+    private long getKeyMask(long maskedEvent) {
+        return hashWithSecret(toBytes(maskedEvent)).getLong();
+    }
+
+    private ByteBuffer hashWithSecret(byte[] bytes) {
+        return ByteBuffer.wrap(Sha256.hash(new ByteWriter(secret.length + bytes.length)
+                .writeBytes(secret)
+                .writeBytes(bytes)
+                .toByteArray()));
+    }
+
+    private static long abbreviateEvent(StoredEvent event) {
+        return ((long) event.getSequence() << Integer.SIZE) | (event.getId().getLeadingWord() >>> Integer.SIZE);
+    }
+
+    private static byte[] toBytes(long word) {
+        return new ByteWriter(Long.BYTES).writeLong(word).toByteArray();
+    }
+
+    private static byte[] createKey(long key) {
+        return Table.RECOVERED_TAGS.startKey().writeLong(key).toByteArray();
+    }
+}

@@ -1,0 +1,140 @@
+package org.dunmore.weft.server.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Opens what the release with data format 3 wrote. scripts/create-upgrade-fixture.py made the archive. */
+class UpgradeTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dataOfFormatThreeOpensWhole(boolean fromBackup) throws Exception {
+        extractFixture();
+        JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected.json"));
+        String roomId = expected.path("room_id").asString();
+        try (LocalFederation federation = new LocalFederation(directory)) {
+            Path config = federation.getConfigFile("north");
+            Files.writeString(config, Files.readString(config).replaceAll("127\\.0\\.0\\.1:[0-9]+", "127.0.0.1:0"));
+            if (fromBackup) {
+                LocalFederation.runCommand("restore", directory.resolve("backup"), "--config", config);
+            }
+            assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in 2 rooms");
+            federation.startOnFreePorts("north");
+            JsonClient alice = federation.createClient(
+                    "north", expected.path("access_token").asString());
+
+            assertIncludes(
+                    federation.createAdminClient("north").get("/rooms/" + roomId), expected.path("summary"), "summary");
+            expected.path("responses")
+                    .properties()
+                    .forEach(entry -> assertIncludes(alice.get(entry.getKey()), entry.getValue(), entry.getKey()));
+            assertSessionContinues(alice, expected);
+            assertThat(alice.get("/sync").toString().contains("org.example.late"))
+                    .isNotEqualTo(fromBackup);
+            assertNewServerReceivesHistoryAndInvite(federation, expected);
+
+            federation.stopServer("north");
+            assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in 2 rooms");
+        }
+    }
+
+    private static void assertSessionContinues(JsonClient alice, JsonNode expected) {
+        String roomId = expected.path("room_id").asString();
+        JsonNode timeline = alice.get(
+                        "/sync?since=" + expected.path("sync_token").asString())
+                .path("rooms")
+                .path("join")
+                .path(roomId)
+                .path("timeline");
+        assertThat(timeline.path("events").findValues("event_id")).containsExactly(expected.path("unsynced_event_id"));
+        JsonNode rooms = alice.get("/sync").path("rooms");
+        assertThat(rooms.path("invite").propertyNames())
+                .containsExactly(expected.path("invited_room_id").asString());
+        assertThat(rooms.path("join").path(roomId).path("ephemeral").toString())
+                .contains(expected.path("receipt_event_id").asString());
+        JsonNode retry = alice.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.message/after-token", Map.of());
+        assertThat(retry.path("event_id")).isEqualTo(expected.path("unsynced_event_id"));
+        JsonNode login = alice.post(
+                "/login",
+                Map.of(
+                        "type",
+                        "m.login.password",
+                        "identifier",
+                        Map.of("type", "m.id.user", "user", "alice"),
+                        "password",
+                        expected.path("password")));
+        assertThat(login.path("user_id").asString()).isEqualTo("@alice:north");
+    }
+
+    private static void assertNewServerReceivesHistoryAndInvite(LocalFederation federation, JsonNode expected)
+            throws Exception {
+        String roomId = expected.path("room_id").asString();
+        federation.addServer("east");
+        federation.createAdminClient("east").post("/users", Map.of("username", "carol", "password", "carol-password"));
+        JsonClient carol = federation.createClient(
+                "east",
+                federation
+                        .createClient("east", "")
+                        .post(
+                                "/login",
+                                Map.of("type", "m.login.password", "user", "carol", "password", "carol-password"))
+                        .path("access_token")
+                        .asString());
+        TrainingRun.joinRoom(carol, roomId, "north");
+        TrainingRun.sendMessages(carol, roomId, 1);
+        waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/rooms/" + roomId)
+                .equals(federation.createAdminClient("east").get("/rooms/" + roomId)));
+        waitUntil(() -> carol.get("/sync")
+                .path("rooms")
+                .path("invite")
+                .has(expected.path("private_room_id").asString()));
+    }
+
+    /** A later release may add fields, and encode its tokens differently. */
+    private static void assertIncludes(JsonNode actual, JsonNode expected, String path) {
+        if (expected.isObject()) {
+            expected.properties().stream()
+                    .filter(entry -> !Set.of("age", "start", "end").contains(entry.getKey()))
+                    .forEach(entry ->
+                            assertIncludes(actual.path(entry.getKey()), entry.getValue(), path + " " + entry.getKey()));
+        } else if (expected.isArray()) {
+            assertThat(actual.size()).as(path).isEqualTo(expected.size());
+            for (int index = 0; index < expected.size(); index++) {
+                assertIncludes(actual.path(index), expected.path(index), path + " " + index);
+            }
+        } else {
+            assertThat(actual).as(path).isEqualTo(expected);
+        }
+    }
+
+    private void extractFixture() throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream("/format-3.zip"))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                Path file = directory.resolve(entry.getName());
+                DataDirectories.createPrivateDirectory(requireNonNull(file.getParent()));
+                Files.copy(archive, file);
+                Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+            }
+        }
+    }
+}
