@@ -73,6 +73,11 @@ public enum Table {
     ACCOUNT_DATA(0x5D),
     RECEIPTS(0x5E),
     LATE_ARRIVALS(0x5F),
+    ROOM_CHANGES(0x60),
+    TOKEN_SECTIONS(0x61),
+    TOKEN_SECTION_QUEUE(0x62),
+    MESSAGE_BLOCKS(0x63),
+    OUTAGES(0x64),
     DECLINED_INVITES(0x68);
 
     private final int prefix;

@@ -161,6 +161,12 @@ final class Demo {
                     "  %-20s %s  user %-22s password %s%n",
                     formatLabel(user), user.server().clientUrl(), user.client().userId(), user.password());
         }
+        System.out.println("\nStatus pages (any user name, and the token as the password):");
+        for (DemoUser user : users) {
+            System.out.printf(
+                    "  %-20s %s  token %s%n",
+                    formatLabel(user), user.server().adminUrl(), user.server().adminToken());
+        }
         while (IO.readln("\nConnected. Enter splits west from east; Ctrl-C stops. ") != null) {
             splitNetwork();
             IO.readln("\nSplit. Enter heals; Ctrl-C stops. ");

@@ -55,7 +55,10 @@ final class ResponseEncoder {
                 .writeAscii(status.codeAsText().toString())
                 .writeByte(' ')
                 .writeAscii(status.reasonPhrase())
-                .writeAscii("\r\naccess-control-allow-origin: *\r\ncache-control: no-store\r\n");
+                .writeAscii("\r\naccess-control-allow-origin: *\r\n");
+        if (!response.headers().containsKey("cache-control")) {
+            head.writeAscii("cache-control: no-store\r\n");
+        }
         writeHeader("content-type", response.contentType());
 
         if (response.chunks() == null) {

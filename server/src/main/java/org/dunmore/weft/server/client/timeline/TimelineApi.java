@@ -8,6 +8,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.ContentCoding;
+import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
 import tools.jackson.databind.JsonNode;
@@ -86,6 +87,11 @@ public final class TimelineApi {
     /** Throws the {@code MatrixException} with which /sync would refuse {@code filter}. */
     public static void validateFilter(JsonNode filter) {
         var _ = SyncOptions.fromFilter(filter, false, false, ContentCoding.IDENTITY);
+    }
+
+    /** Returns the requesting device's view of the room in the path of {@code request}. */
+    public TimelineAccess openAccess(Request request) {
+        return new TimelineAccess(services.openReader(request));
     }
 
     public RoomView getView(Room room) {
