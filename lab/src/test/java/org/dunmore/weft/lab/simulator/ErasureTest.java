@@ -48,6 +48,7 @@ class ErasureTest {
                         fixture.getUser(0).id(),
                         "{\"membership\":\"join\",\"displayname\":\"" + SECRET + "\"}"));
         fixture.sendMessages(0, 4500);
+        fixture.simulation().runFor(SETTLE_MILLIS);
         fixture.getServer(1).start();
         fixture.awaitConvergence(0, 1);
         assertThat(listTablesWithSecret(fixture, 0)).contains(Table.SEGMENTS, Table.LONG_TEXTS, Table.PACKS);
