@@ -6,6 +6,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const PASSWORD = "correct horse";
+export const PHONE = { viewport: { width: 360, height: 720 }, isMobile: true, hasTouch: true };
+export const DESKTOP = { viewport: { width: 1100, height: 720 } };
 export const TIMEOUT_MILLIS = 60_000;
 
 const ROOT_DIRECTORY = join(import.meta.dirname, "../..");
@@ -74,6 +76,33 @@ class ApiUser {
     return this.sendContent(roomId, { msgtype: "m.text", body });
   }
 
+  /** Sends "`prefix` 1." to "`prefix` `count`.", in order. */
+  async sendNumbered(roomId, prefix, count) {
+    for (let number = 1; number <= count; number++) await this.sendText(roomId, `${prefix} ${number}.`);
+  }
+
+  /** Creates a public room, joins `members` to it, and returns its ID once this user's server has their joins. */
+  async createRoom(name, ...members) {
+    const { room_id: roomId } = await this.callApi("POST", "/createRoom", { name, preset: "public_chat" });
+    for (const member of members) {
+      await member.callApi("POST", `/join/${roomId}?via=${this.id.split(":")[1]}`, {});
+      await this.waitForMembership(roomId, member, "join");
+    }
+    return roomId;
+  }
+
+  async readMembership(roomId, user) {
+    const { chunk } = await this.callApi("GET", `/rooms/${roomId}/members`);
+    return chunk.find((event) => event.state_key === user.id)?.content.membership;
+  }
+
+  waitForMembership(roomId, user, membership) {
+    return waitUntil(
+      `${user.id} has membership ${membership}`,
+      async () => (await this.readMembership(roomId, user)) === membership,
+    );
+  }
+
   async readBodies(roomId) {
     const { chunk } = await this.callApi("GET", `/rooms/${roomId}/messages?dir=b&limit=1000`);
     return chunk
@@ -96,14 +125,21 @@ export function launchBrowser() {
   });
 }
 
+export async function openStatusPage(browser, adminUrl, token) {
+  const page = await browser.newPage({ ...PHONE, httpCredentials: { username: "", password: token } });
+  page.setDefaultTimeout(TIMEOUT_MILLIS);
+  await page.goto(adminUrl);
+  return page;
+}
+
 export function clickButton(scope, name) {
   return scope.getByRole("button", { name, exact: true }).click();
 }
 
-export async function submitLogin(page, user, password, buttonName) {
+export async function submitLogin(page, user, password) {
   await page.getByLabel("User name").fill(user);
   await page.getByLabel("Password", { exact: true }).fill(password);
-  await clickButton(page, buttonName);
+  await page.keyboard.press("Enter");
 }
 
 export async function saveScreenshot(page, name) {

@@ -2,8 +2,10 @@ package org.dunmore.weft.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,6 +41,26 @@ final class Html {
                 .toString()
                 .replace('T', ' ')
                 .replace("Z", " UTC");
+    }
+
+    /** Returns a text such as "for 3 h 12 min, since 2027-01-08 03:00:00 UTC". */
+    static String formatPeriod(long startMillis, long nowMillis) {
+        return "for " + formatDuration(Duration.ofMillis(Math.max(0, nowMillis - startMillis))) + ", since "
+                + formatTime(startMillis);
+    }
+
+    static String formatDuration(Duration duration) {
+        if (duration.toDays() > 0) {
+            return duration.toDays() + " d " + duration.toHoursPart() + " h";
+        }
+        if (duration.toHours() > 0) {
+            return duration.toHours() + " h " + duration.toMinutesPart() + " min";
+        }
+        return duration.toMinutes() > 1 ? duration.toMinutes() + " min" : duration.toSeconds() + " s";
+    }
+
+    static String formatCount(long count, String noun) {
+        return String.format(Locale.ROOT, "%,d %s%s", count, noun, count == 1 ? "" : "s");
     }
 
     byte[] toBytes() {

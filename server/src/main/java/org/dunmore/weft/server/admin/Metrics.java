@@ -54,10 +54,12 @@ final class Metrics {
                 peers.stream().filter(PeerStatus::connected).count());
         addGauge(
                 "peers_unreachable",
-                "Servers whose last contact failed",
-                peers.stream()
-                        .filter(peer -> peer.unreachableSinceMillis() >= 0)
-                        .count());
+                "Servers that are out of contact, directly and through others",
+                context.clientApi()
+                        .getReachability()
+                        .sampleServers()
+                        .unreachableSince()
+                        .size());
         addGauge(
                 "peers_throttled",
                 "Servers that are throttled in all rooms",

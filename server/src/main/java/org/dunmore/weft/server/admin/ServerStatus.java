@@ -2,14 +2,21 @@ package org.dunmore.weft.server.admin;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.client.status.Reachability;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,6 +30,9 @@ public record ServerStatus(
         @Nullable Long clockOffsetMs,
         boolean storageAvailable,
         long diskFreeBytes,
+        String wireFormat,
+        Map<String, String> otherWireFormats,
+        RecoveryRow recovery,
         List<PeerRow> peers,
         List<RoomRow> rooms,
         List<ThrottleRow> throttles) {
@@ -35,6 +45,7 @@ public record ServerStatus(
     static ServerStatus collectStatus(AdminContext context, ClockMonitor clock) {
         Node node = context.node();
         List<PeerStatus> peers = node.getPeerStatuses();
+        Reachability.Sample sample = context.clientApi().getReachability().sampleServers();
         Stream<ThrottleRow> throttledPeers = peers.stream()
                 .filter(peer -> !peer.throttleEvidence().isEmpty())
                 .map(peer -> new ThrottleRow(peer.name(), null, peer.throttleEvidence()));
@@ -48,8 +59,11 @@ public record ServerStatus(
                 clock.estimateOffsetMillis(),
                 context.committer().isStorageAvailable(),
                 context.database().getFreeBytes(),
+                Protocol.APPLICATION_PROTOCOL,
+                new TreeMap<>(context.transport().otherWireFormats),
+                describeRecovery(node.getRecovery().getStatus()),
                 peers.stream()
-                        .map(ServerStatus::describePeer)
+                        .map(peer -> describePeer(peer, sample))
                         .sorted(Comparator.comparing(PeerRow::name))
                         .toList(),
                 node.getRooms().getRooms().stream()
@@ -70,13 +84,24 @@ public record ServerStatus(
                         .collect(Collectors.joining());
     }
 
-    private static PeerRow describePeer(PeerStatus peer) {
+    private static RecoveryRow describeRecovery(RecoveryStatus status) {
+        DataLoss loss = status.dataLoss();
+        return new RecoveryRow(
+                loss == null ? null : loss.cause().name().toLowerCase(Locale.ROOT),
+                loss == null ? null : loss.wallMillis(),
+                status.recovering(),
+                status.uncomparedRoomCount(),
+                status.incompleteRoomCount());
+    }
+
+    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample) {
         Descriptor descriptor = peer.descriptor();
         return new PeerRow(
                 peer.name(),
                 peer.connected(),
+                sample.reachable().contains(peer.name()),
                 peer.roundTripMillis() < 0 ? null : peer.roundTripMillis(),
-                peer.unreachableSinceMillis() < 0 ? null : peer.unreachableSinceMillis(),
+                sample.unreachableSince().get(peer.name()),
                 descriptor == null ? List.of() : descriptor.addresses(),
                 descriptor == null ? "" : descriptor.site(),
                 descriptor != null && descriptor.metered());
@@ -94,10 +119,19 @@ public record ServerStatus(
                 status.unreachableSince().size());
     }
 
+    /** What this server knows of a loss of its own data. */
+    public record RecoveryRow(
+            @Nullable String dataLoss,
+            @Nullable Long detectedMs,
+            boolean recovering,
+            int uncomparedRooms,
+            int incompleteRooms) {}
+
     /** Another server of the federation. */
     public record PeerRow(
             String name,
             boolean connected,
+            boolean reachable,
             @Nullable Integer roundTripMs,
             @Nullable Long unreachableSince,
             List<String> addresses,

@@ -21,11 +21,9 @@ final class StatusPage {
     private StatusPage() {}
 
     static Response renderOverview(ServerStatus status) {
-        Html disk = status.storageAvailable()
-                ? Html.format("{} MiB of disk free.", status.diskFreeBytes() >> 20)
-                : Html.format("<span class=bad>The disk is full, so messages are refused.</span>");
         Stream<RoomRow> rooms = status.rooms().stream()
                 .sorted(Comparator.comparingInt(RoomRow::pendingEventCount)
+                        .thenComparingInt(RoomRow::unreachableServerCount)
                         .thenComparingInt(RoomRow::eventCount)
                         .reversed())
                 .limit(MAX_ROOM_ROWS);
@@ -45,19 +43,16 @@ final class StatusPage {
                 status.serverName(),
                 Html.format(
                         """
-                <p>Clock: {}. Key generation {}{}. {}</p>
+                {}<p>Clock: {}. Key generation {}. {} MiB of disk free.</p>
                 <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
                 <p>A server connects to a few neighbors only, and reaches the rest through them.</p>{}
                 """,
+                        new StatusSummary(status).renderList(),
                         Html.formatTime(status.time()),
                         status.generation(),
-                        status.keyCurrent()
-                                ? ""
-                                : Html.format(
-                                        " <span class=bad>is revoked or replaced, so peers refuse this server</span>"),
-                        disk,
+                        status.diskFreeBytes() >> 20,
                         status.rooms().size(),
                         status.rooms().size() > MAX_ROOM_ROWS
                                 ? "; the " + MAX_ROOM_ROWS + " with the most lag and events"
@@ -70,7 +65,7 @@ final class StatusPage {
                         status.peers().stream().filter(PeerRow::connected).count(),
                         renderTable(
                                 List.of("Server", "Link", "Round trip", "Site", "Addresses"),
-                                peers.map(StatusPage::getPeerCells))));
+                                peers.map(peer -> getPeerCells(peer, status.time())))));
     }
 
     static Response renderRoom(Room room) {
@@ -97,7 +92,10 @@ final class StatusPage {
                 ? Html.EMPTY
                 : Html.format(", <span class=bad>{} unreachable</span>", room.unreachableServerCount());
         Html lag = room.pendingEventCount() == 0
-                ? Html.format("<span class=good>none known</span>")
+                ? Html.format(
+                        room.unreachableServerCount() > 0
+                                ? "<span class=warning>unknown</span>"
+                                : "<span class=good>none known</span>")
                 : Html.format(
                         "<progress value={} max={}></progress> {} events to fetch",
                         room.eventCount(),
@@ -111,19 +109,23 @@ final class StatusPage {
                 lag);
     }
 
-    private static List<?> getPeerCells(PeerRow peer) {
-        Long unreachableSince = peer.unreachableSince();
-        Html link = peer.connected()
-                ? Html.format("<span class=good>connected</span>")
-                : unreachableSince == null
-                        ? Html.format("not connected")
-                        : Html.format("<span class=bad>unreachable since {}</span>", Html.formatTime(unreachableSince));
+    private static List<?> getPeerCells(PeerRow peer, long nowMillis) {
         return List.of(
                 peer.name(),
-                link,
+                describeLink(peer, nowMillis),
                 peer.roundTripMs() == null ? "" : peer.roundTripMs() + " ms",
                 peer.site() + (peer.metered() ? " (metered)" : ""),
                 peer.addresses().isEmpty() ? "none (dials out)" : String.join(", ", peer.addresses()));
+    }
+
+    private static Html describeLink(PeerRow peer, long nowMillis) {
+        if (peer.reachable()) {
+            return Html.format("<span class=good>{}</span>", peer.connected() ? "connected" : "reached through others");
+        }
+        Long unreachableSince = peer.unreachableSince();
+        return unreachableSince == null
+                ? Html.format("unknown: no connection and no shared room")
+                : Html.format("<span class=bad>unreachable {}</span>", Html.formatPeriod(unreachableSince, nowMillis));
     }
 
     private static Html renderTable(List<String> headings, Stream<List<?>> rows) {

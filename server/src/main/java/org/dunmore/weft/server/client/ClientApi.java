@@ -22,6 +22,7 @@ import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.Transactions;
+import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
 import org.dunmore.weft.server.client.timeline.TimelineApi;
 import org.dunmore.weft.server.client.userdata.AccountData;
@@ -34,6 +35,7 @@ public final class ClientApi {
     private final Router router = new Router();
     private final Accounts accounts;
     private final TimelineApi timeline;
+    private final Reachability reachability;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
@@ -64,7 +66,6 @@ public final class ClientApi {
         new CreateRoomEndpoint(context, memberships, aliases, directory).addRoutes(routes);
         new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
         new SendEndpoints(routes, rooms, transactions, memberships, aliases).addRoutes();
-        new StatusEndpoints(context, routes, rooms).addRoutes();
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
@@ -78,6 +79,8 @@ public final class ClientApi {
         timeline = new TimelineApi(
                 context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
         timeline.addRoutes(router);
+        reachability = new Reachability(context);
+        new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();
     }
 
     private TimelineApi getTimeline() {
@@ -90,6 +93,10 @@ public final class ClientApi {
 
     public Router getRouter() {
         return router;
+    }
+
+    public Reachability getReachability() {
+        return reachability;
     }
 
     public Accounts getAccounts() {

@@ -22,8 +22,27 @@ class StatusTest {
                 .isEqualTo("[{\"server\":\"b.test\",\"since_ts\":123}]");
         amal.get(prefix + "/holders/" + eventId).assertBody("{'holder_count':1,'server_count':1}");
         User outsider = server.registerUser("bo");
-        for (String path : List.of("/status", "/late", "/holders/" + eventId)) {
+        for (String path : List.of("/status", "/late", "/late_times?indexes=1", "/unread", "/holders/" + eventId)) {
             outsider.get(prefix + path).assertError(403, "M_FORBIDDEN");
+        }
+    }
+
+    @Test
+    void lateTimesNameOnlyLateMessagesAndRefuseBadIndexes() {
+        amal.sendText(roomId, "on time").assertOk();
+        server.eventClockOffsetMillis = -10_000;
+        amal.sendText(roomId, "late").assertOk();
+        int index = amal.get(prefix + "/unread")
+                .assertOk()
+                .get("last_arrival_index")
+                .intValue();
+        String path = prefix + "/late_times?indexes=";
+        assertThat(amal.get(path + (index - 1) + "," + index + ",999999999")
+                        .assertOk()
+                        .propertyNames())
+                .containsExactly(Integer.toString(index));
+        for (String indexes : List.of("-1", "1,,2", "9999999999", "1,".repeat(500) + "1")) {
+            amal.get(path + indexes).assertError(400, "M_INVALID_PARAM");
         }
     }
 

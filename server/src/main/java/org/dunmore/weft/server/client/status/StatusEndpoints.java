@@ -2,6 +2,8 @@ package org.dunmore.weft.server.client.status;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.EventId;
@@ -9,18 +11,23 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.client.timeline.TimelineAccess;
+import org.dunmore.weft.server.client.timeline.TimelineApi;
+import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
-/** Weft's additions to the client API: who is unreachable, who holds a message, and what arrived late. */
+/** Weft's additions to the client API: who is unreachable, who holds a message, and what is late or unread. */
 public final class StatusEndpoints {
     private static final String PREFIX = "/_weft/client/v1/rooms/{roomId}";
     private static final int MAX_LATE_PAGE_SIZE = 500;
@@ -34,8 +41,17 @@ public final class StatusEndpoints {
     private final RoomAccess rooms;
     private final LateArrivals lateArrivals;
     private final RateLimiter holdersLimiter;
+    private final TimelineApi timeline;
+    private final Reachability reachability;
 
-    public StatusEndpoints(ServerContext context, SessionRouter routes, RoomAccess rooms) {
+    public StatusEndpoints(
+            ServerContext context,
+            SessionRouter routes,
+            RoomAccess rooms,
+            TimelineApi timeline,
+            Reachability reachability) {
+        this.timeline = timeline;
+        this.reachability = reachability;
         this.context = context;
         this.routes = routes;
         this.rooms = rooms;
@@ -47,6 +63,9 @@ public final class StatusEndpoints {
     public void addRoutes() {
         routes.getRouter().addRoute("GET", PREFIX + "/status", this::getStatus);
         routes.getRouter().addRoute("GET", PREFIX + "/late", this::listLateMessages);
+        routes.getRouter().addRoute("GET", PREFIX + "/late_times", this::listLateTimes);
+        routes.getRouter().addRoute("GET", PREFIX + "/unread", this::getUnreadRange);
+        routes.getRouter().addRoute("GET", "/_weft/client/v1/servers", this::listServers);
         routes.getRouter().addAsyncRoute("GET", PREFIX + "/holders/{eventId}", this::countHolders);
     }
 
@@ -57,11 +76,14 @@ public final class StatusEndpoints {
                 .put("server_ts", context.time().getWallMillis())
                 .put("server_count", room.getServers().getJoinedServers().size())
                 .put("event_count", room.getLength())
+                .put("recovering", context.gateway().getRecovery().isRecovering(room.getId()))
                 .put("pending_event_count", status.pendingEventCount());
         ArrayNode unreachable = response.putArray("unreachable");
         new TreeMap<>(status.unreachableSince())
-                .forEach((name, sinceMillis) ->
-                        unreachable.addObject().put("server", name).put("since_ts", sinceMillis));
+                .forEach((name, sinceMillis) -> unreachable
+                        .addObject()
+                        .put("server", name)
+                        .put("since_ts", reachability.getOutageStart(name, sinceMillis)));
         return Response.fromJson(response);
     }
 
@@ -91,12 +113,63 @@ public final class StatusEndpoints {
                 Math.max(1, request.getQueryInteger("limit", MAX_LATE_PAGE_SIZE, MAX_LATE_PAGE_SIZE)));
         ObjectNode response = JsonFields.createObject();
         ArrayNode chunk = response.putArray("chunk");
-        page.messages()
-                .forEach(message -> chunk.addObject()
+        TimelineAccess access = timeline.openAccess(request);
+        boolean includesEvents = "true".equals(request.findQueryParameter("include_events"));
+        for (LateArrivals.LateMessage message : page.messages()) {
+            String json = access.renderEvent(message.event().getPosition());
+            if (json != null) {
+                ObjectNode entry = chunk.addObject()
                         .put("event_id", message.event().getId().toString())
-                        .put("received_ts", message.arrivalMillis()));
+                        .put("received_ts", message.arrivalMillis());
+                if (includesEvents) {
+                    entry.putRawValue("event", new RawValue(json));
+                }
+            }
+        }
         return Response.fromJson(
                 page.nextEndPosition() > 0 ? response.put("end", Integer.toString(page.nextEndPosition())) : response);
+    }
+
+    private Response listLateTimes(Request request) {
+        Session session = routes.authenticateRequest(request);
+        Room room = getRoom(request, session);
+        int joinPosition = findJoinPosition(room, session.userId());
+        ObjectNode response = JsonFields.createObject();
+        // With more values than the limit, the last element holds commas and fails the check.
+        for (String index : request.getQueryParameter("indexes").split(",", MAX_LATE_PAGE_SIZE)) {
+            if (!index.matches("[0-9]{1,9}")) {
+                throw MatrixException.createInvalidParameterError(
+                        "indexes must be 1 to " + MAX_LATE_PAGE_SIZE + " arrival indexes, separated by commas");
+            }
+            int position = Integer.parseInt(index);
+            lateArrivals
+                    .listMessages(room, Math.max(position, joinPosition), position + 1, 1)
+                    .messages()
+                    .forEach(message -> response.put(index, message.arrivalMillis()));
+        }
+        return Response.fromJson(response);
+    }
+
+    private Response getUnreadRange(Request request) {
+        Room room = getRoom(request, routes.authenticateRequest(request));
+        int lastPosition = room.getLength() - 1;
+        return Response.fromJson(JsonFields.createObject()
+                .put("from", timeline.openAccess(request).createUnreadToken())
+                .put("last_event_id", room.getEvent(lastPosition).getId().toString())
+                .put("last_arrival_index", lastPosition));
+    }
+
+    /** Lists the other servers that are not known to be unreachable, connected ones first. */
+    private Response listServers(Request request) {
+        var _ = routes.authenticateRequest(request);
+        return Response.fromJson(Map.of(
+                "servers",
+                context.gateway().getPeerStatuses().stream()
+                        .filter(peer -> peer.connected() || !reachability.hasOutage(peer.name()))
+                        .sorted(Comparator.comparing((PeerStatus peer) -> !peer.connected())
+                                .thenComparing(PeerStatus::name))
+                        .map(PeerStatus::name)
+                        .toList()));
     }
 
     private static int findJoinPosition(Room room, String userId) {

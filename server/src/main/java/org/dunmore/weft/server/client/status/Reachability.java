@@ -1,0 +1,104 @@
+package org.dunmore.weft.server.client.status;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RoomGateway.RoomStatus;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+
+/**
+ * Combines connections, failed dials and the rooms' presence reports into one state for each other server. A peer
+ * without an address is never dialed, so only a room can report it unreachable. The start of each outage is stored, so
+ * that it survives a restart.
+ */
+public final class Reachability {
+    private static final long SAMPLE_INTERVAL_MILLIS = 3000;
+
+    /** For this long after a start, rooms may lack presence reports, so only a connection ends a stored outage. */
+    private static final long STARTUP_MILLIS = 15_000;
+
+    private final ServerContext context;
+    private final JsonTable storedOutages;
+    private final Map<String, Long> outageStartsByServer = new HashMap<>();
+    private final long startMillis;
+
+    public Reachability(ServerContext context) {
+        this.context = context;
+        startMillis = context.time().getMonotonicMillis();
+        storedOutages = new JsonTable(context.store(), Table.OUTAGES);
+        storedOutages.forEach(outage -> outageStartsByServer.put(
+                outage.get("server").stringValue(), outage.get("since_ts").longValue()));
+        var _ = context.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::sampleServers, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the present state, and stores the outages that began or ended since the last call. */
+    public Sample sampleServers() {
+        Set<String> connected = new HashSet<>();
+        Set<String> reachable = new HashSet<>();
+        Map<String, Long> unreachableSince = new HashMap<>();
+        for (Room room : context.rooms().getRooms()) {
+            if (room.getServers().isJoined(context.serverName())) {
+                RoomStatus status = context.gateway().getRoomStatus(room.getId());
+                status.unreachableSince().forEach((name, since) -> unreachableSince.merge(name, since, Math::min));
+                status.memberServers().stream()
+                        .filter(name -> !status.unreachableSince().containsKey(name))
+                        .forEach(reachable::add);
+            }
+        }
+        for (PeerStatus peer : context.gateway().getPeerStatuses()) {
+            if (peer.connected()) {
+                connected.add(peer.name());
+            } else if (peer.unreachableSinceMillis() >= 0) {
+                // Dials may have failed long before the last relayed contact, so a room's time takes precedence.
+                unreachableSince.putIfAbsent(peer.name(), peer.unreachableSinceMillis());
+            }
+        }
+        reachable.addAll(connected);
+        unreachableSince.keySet().removeAll(reachable);
+        unreachableSince.replaceAll(this::getOutageStart);
+        if (context.commitGate().isStorageAvailable()) {
+            boolean isStarting = context.time().getMonotonicMillis() - startMillis < STARTUP_MILLIS;
+            storeChanges(unreachableSince, isStarting ? connected : reachable);
+        }
+        return new Sample(reachable, unreachableSince);
+    }
+
+    /** Returns the stored start of the outage of {@code serverName}, or {@code observedMillis} if none is stored. */
+    long getOutageStart(String serverName, long observedMillis) {
+        return outageStartsByServer.getOrDefault(serverName, observedMillis);
+    }
+
+    boolean hasOutage(String serverName) {
+        return outageStartsByServer.containsKey(serverName);
+    }
+
+    private void storeChanges(Map<String, Long> unreachableSince, Set<String> reachable) {
+        unreachableSince.forEach((name, since) -> {
+            if (outageStartsByServer.putIfAbsent(name, since) == null) {
+                storedOutages.put(JsonFields.createObject().put("server", name).put("since_ts", since), name);
+            }
+        });
+        for (String name : reachable) {
+            if (outageStartsByServer.remove(name) != null) {
+                storedOutages.delete(name);
+            }
+        }
+    }
+
+    /**
+     * The other servers at one time. A server in neither collection shares no room and has not failed a dial.
+     *
+     * @param reachable the servers that are connected, or in contact through other members of a room
+     * @param unreachableSince the wall-clock time at which each outage was first observed
+     */
+    public record Sample(Set<String> reachable, Map<String, Long> unreachableSince) {}
+}

@@ -1,0 +1,82 @@
+import { InputError } from "./actions.js";
+import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { toText } from "./events.js";
+import { deleteValues, endSession, ownUserId, startSession } from "./storage.js";
+
+const TOKEN_STAGE = "m.login.registration_token";
+const DEVICE_OPTIONS = { initial_device_display_name: "Weft web" };
+
+/**
+ * @param {string} user
+ * @param {string} password
+ */
+function createCredentials(user, password) {
+  return { type: "m.login.password", identifier: { type: "m.id.user", user }, password };
+}
+
+/**
+ * @param {string} user
+ * @param {string} password
+ */
+export async function logIn(user, password) {
+  try {
+    startSession(await callApi("POST", "/login", { ...createCredentials(user, password), ...DEVICE_OPTIONS }));
+  } catch (error) {
+    throw requireApiError(error).status === 403 ? new InputError("wrongLogin") : error;
+  }
+}
+
+/**
+ * @param {string} username
+ * @param {string} password
+ * @param {string} token may be empty
+ */
+export async function registerUser(username, password, token) {
+  /** @param {object} auth */
+  const sendRequest = (auth) =>
+    callApi("POST", "/register", { username: username.toLowerCase(), password, auth, ...DEVICE_OPTIONS });
+  try {
+    const login = await sendRequest({ type: "m.login.dummy" }).catch((error) => {
+      if (!token || requireApiError(error).status !== 401) throw error;
+      return sendRequest({ type: TOKEN_STAGE, token });
+    });
+    startSession(login);
+  } catch (error) {
+    const { status } = requireApiError(error);
+    if (status === 401) throw new InputError(token ? "wrongToken" : "missingToken");
+    throw status === 403 ? new InputError("registrationClosed") : error;
+  }
+}
+
+/** Deletes the login and the user's data from this device, whether or not the server answers. */
+export async function logOut() {
+  const request = callApi("POST", "/logout", {});
+  deleteValues("outbox", "draft");
+  history.replaceState(null, "", "/");
+  endSession();
+  await request.catch(() => endSession("loggedOutLocally"));
+}
+
+export async function fetchDisplayName() {
+  return toText((await fetchOptional(encodePath`/profile/${ownUserId}`))?.displayname);
+}
+
+/** @param {string} name */
+export function setDisplayName(name) {
+  return callApi("PUT", encodePath`/profile/${ownUserId}/displayname`, { displayname: name });
+}
+
+/**
+ * @param {string} currentPassword
+ * @param {string} newPassword
+ */
+export async function changePassword(currentPassword, newPassword) {
+  try {
+    await callApi("POST", "/account/password", {
+      new_password: newPassword,
+      auth: createCredentials(ownUserId, currentPassword),
+    });
+  } catch (error) {
+    throw requireApiError(error).status === 401 ? new InputError("wrongPassword") : error;
+  }
+}

@@ -1,0 +1,178 @@
+/** @import { Room } from "./room.js" */
+/** @import { TextKey } from "../text/translate.js" */
+import { callApi, createTransactionId, encodePath } from "./api.js";
+import { getServerName, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { ownUserId } from "./storage.js";
+import { store } from "./store.js";
+
+/** An error in what the user typed. */
+export class InputError extends Error {
+  /** @param {TextKey} textKey */
+  constructor(textKey) {
+    super(textKey);
+    this.textKey = textKey;
+  }
+}
+
+/** Returns the other users that the loaded members of the user's rooms name. */
+export function listKnownUserIds() {
+  const userIds = [...store.rooms.values()].flatMap((room) => [
+    ...room.heroIds,
+    ...room.state.listUserIds("join"),
+    ...room.historicState.listUserIds("join"),
+  ]);
+  return [...new Set(userIds)].filter((userId) => userId !== ownUserId).sort();
+}
+
+/**
+ * Completes a user ID or an alias. The sigil is optional, and the default server is the user's own.
+ * @param {"@" | "#"} sigil
+ * @param {string} text
+ */
+function parseAddress(sigil, text) {
+  const match = text.trim().match(new RegExp(`^${sigil}?([^\\s:#@]+)(?::(\\S+))?$`));
+  if (!match) throw new InputError(sigil === "@" ? "invalidUserId" : "invalidRoomAddress");
+  const serverName = match[2]?.toLowerCase() ?? getServerName(ownUserId);
+  return { localPart: match[1], serverName, address: `${sigil}${match[1]}:${serverName}` };
+}
+
+/** @param {string} text */
+export function parseUserId(text) {
+  return parseAddress("@", text.toLowerCase()).address;
+}
+
+/**
+ * @param {string} name
+ * @param {string} aliasText blank for a private room
+ */
+export async function createRoom(name, aliasText) {
+  if (!name.trim()) throw new InputError("missingRoomName");
+  // Keyboards for right-to-left scripts insert invisible direction marks, which must not make a room public.
+  const visibleText = aliasText.replace(/\p{Default_Ignorable_Code_Point}/gu, "").trim();
+  const alias = visibleText ? parseAddress("#", visibleText) : undefined;
+  if (alias && alias.serverName !== getServerName(ownUserId)) throw new InputError("invalidRoomAddress");
+  const publicOptions = alias && { visibility: "public", room_alias_name: alias.localPart };
+  store.selectRoom((await callApi("POST", "/createRoom", { name: name.trim(), ...publicOptions })).room_id);
+}
+
+/**
+ * Opens the room when the join completes, unless the user has opened another meanwhile.
+ * @param {string} addressText a room ID, or an alias with or without its sigil and server
+ */
+export function startJoin(addressText, name = "", serverName = "") {
+  const text = addressText.trim();
+  const address = /^![\w-]{43}$/.test(text) ? text : parseAddress("#", text).address;
+  const openRoom = store.getOpenRoom();
+  store.joins.joinRoom(address, name || address, serverName).then((roomId) => {
+    if (roomId && store.getOpenRoom() === openRoom && !openRoom?.draftText) store.selectRoom(roomId);
+  });
+}
+
+/**
+ * Opens the direct room with `userId`, and creates it if there is none that both can still use.
+ * @param {string} userId
+ */
+export async function openDirectRoom(userId) {
+  if (userId === ownUserId) throw new InputError("ownUserId");
+  for (const room of listDirectRoomIds(userId).flatMap((roomId) => store.rooms.get(roomId) ?? [])) {
+    if (room.section !== "join") continue;
+    const member = await callApi("GET", encodePath`/rooms/${room.id}/state/m.room.member/${userId}`);
+    if (["join", "invite"].includes(member.membership)) return store.selectRoom(room.id);
+  }
+  const invite = [...store.rooms.values()].find((room) => findDirectInviter(room) === userId);
+  if (invite) return acceptInvite(invite);
+  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId] };
+  const { room_id: roomId } = await callApi("POST", "/createRoom", options);
+  store.selectRoom(roomId);
+  await addDirectRoom(userId, roomId);
+}
+
+/** @param {Room} room */
+export async function acceptInvite(room) {
+  const inviterId = findDirectInviter(room);
+  startJoin(room.id, room.getName());
+  if (inviterId) await addDirectRoom(inviterId, room.id);
+}
+
+/** @param {Room} room */
+function findDirectInviter(room) {
+  const member = room.getOwnMemberEvent();
+  return room.section === "invite" && member?.content.is_direct === true ? member.sender : undefined;
+}
+
+/** @param {string} userId */
+function listDirectRoomIds(userId) {
+  return [store.directRoomIds[userId]].flat().filter((roomId) => typeof roomId === "string");
+}
+
+/**
+ * @param {string} userId
+ * @param {string} roomId
+ */
+function addDirectRoom(userId, roomId) {
+  store.directRoomIds = { ...store.directRoomIds, [userId]: [...new Set([roomId, ...listDirectRoomIds(userId)])] };
+  return callApi("PUT", encodePath`/user/${ownUserId}/account_data/m.direct`, store.directRoomIds);
+}
+
+/** @param {Room} room */
+export function leaveRoom(room) {
+  return callApi("POST", encodePath`/rooms/${room.id}/leave`, {});
+}
+
+/**
+ * Removes a room that the user is no longer in, with its draft and unsent messages.
+ * @param {Room} room
+ */
+export async function forgetRoom(room) {
+  await callApi("POST", encodePath`/rooms/${room.id}/forget`, {});
+  for (const message of store.outbox.listMessages(room)) store.outbox.removeMessage(message);
+  room.setDraft("");
+  store.removeRoom(room.id);
+}
+
+/**
+ * @param {Room} room
+ * @param {"invite" | "kick" | "ban" | "unban"} action
+ * @param {string} userId
+ */
+export function changeMembership(room, action, userId, reason = "") {
+  return callApi("POST", encodePath`/rooms/${room.id}/${action}`, {
+    user_id: userId,
+    reason: reason.trim() || undefined,
+  });
+}
+
+/**
+ * @param {Room} room
+ * @param {string} userId
+ * @param {boolean} isModerator
+ */
+export async function setModerator(room, userId, isModerator) {
+  const path = encodePath`/rooms/${room.id}/state/${POWER_TYPE}`;
+  // The page's copy may lack a change that was made a moment ago, and writing it back would undo that change.
+  const levels = await callApi("GET", path);
+  const level = isModerator ? Math.max(levels.ban ?? 50, levels.kick ?? 50, levels.redact ?? 50) : undefined;
+  await callApi("PUT", path, { ...levels, users: { ...levels.users, [userId]: level } });
+}
+
+/**
+ * @param {Room} room
+ * @param {"user" | "server"} scope
+ * @param {string} target
+ * @param {boolean} isSealed
+ */
+export function setSealed(room, scope, target, isSealed) {
+  return callApi(
+    "PUT",
+    encodePath`/rooms/${room.id}/state/${SEAL_TYPE}/${`${scope}:${target}`}`,
+    isSealed ? { sealed: true } : {},
+  );
+}
+
+/**
+ * @param {Room} room
+ * @param {string} eventId
+ */
+export function redactEvent(room, eventId) {
+  return callApi("PUT", encodePath`/rooms/${room.id}/redact/${eventId}/${createTransactionId()}`, {});
+}

@@ -1,0 +1,53 @@
+import { MEMBER_TYPE, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { Room } from "./room.js";
+import { listValues, ownUserId, writeValue } from "./storage.js";
+
+/** Entries of another format are ignored. */
+const FORMAT = 1;
+const STATE_TYPES = ["m.room.create", "m.room.name", "m.room.topic", "m.room.canonical_alias", POWER_TYPE, SEAL_TYPE];
+
+/**
+ * Stores what the page needs to show `room` without a connection.
+ * @param {Room} room
+ */
+export function saveRoom(room) {
+  const timeline = room.timeline.createSnapshot();
+  const userIds = new Set([ownUserId, ...room.heroIds, ...timeline.events.map((event) => event.sender)]);
+  const members = [...userIds].flatMap(
+    (userId) => room.state.getEvent(MEMBER_TYPE, userId) ?? room.historicState.getEvent(MEMBER_TYPE, userId) ?? [],
+  );
+  writeValue("cache", room.id, {
+    format: FORMAT,
+    id: room.id,
+    section: room.section,
+    heroIds: room.heroIds,
+    state: [...STATE_TYPES.flatMap((type) => room.state.listEvents(type)), ...members],
+    timeline,
+    unreadCount: room.unread.count,
+    lastArrival: room.unread.lastArrival,
+    arrivalTimes: [...room.late.arrivalTimesById],
+    latePage: room.late.pageTokens.length === 0 ? room.late.page : undefined,
+  });
+}
+
+/** @param {string} roomId */
+export function deleteRoom(roomId) {
+  writeValue("cache", roomId, null);
+}
+
+export function loadRooms() {
+  return listValues("cache")
+    .filter((entry) => entry.format === FORMAT)
+    .map((entry) => {
+      const room = new Room(entry.id, entry.section);
+      room.isFromCache = true;
+      room.heroIds = entry.heroIds;
+      room.state.applyEvents(entry.state);
+      Object.assign(room.timeline, entry.timeline);
+      room.unread.count = entry.unreadCount;
+      room.unread.lastArrival = entry.lastArrival;
+      room.late.arrivalTimesById = new Map(entry.arrivalTimes);
+      room.late.page = entry.latePage;
+      return room;
+    });
+}

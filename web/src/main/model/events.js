@@ -1,0 +1,76 @@
+/**
+ * @typedef {object} MatrixEvent
+ * @property {string} event_id
+ * @property {string} type
+ * @property {string} sender
+ * @property {number} origin_server_ts
+ * @property {Record<string, any>} content
+ * @property {string} [state_key]
+ * @property {string} [redacts]
+ * @property {Record<string, any>} [unsigned]
+ */
+
+export const MEMBER_TYPE = "m.room.member";
+export const POWER_TYPE = "m.room.power_levels";
+export const SEAL_TYPE = "org.dunmore.weft.seal";
+export const MESSAGE_TYPES = ["m.room.message", "m.room.encrypted"];
+
+/** @param {MatrixEvent} event */
+export function isMessage(event) {
+  return MESSAGE_TYPES.includes(event.type);
+}
+
+/** @param {MatrixEvent} event */
+export function isRedacted(event) {
+  return event.unsigned?.redacted_because !== undefined;
+}
+
+/**
+ * Returns the index of `event` in this server's order of arrival, or -1 for a synthetic event.
+ * @param {MatrixEvent} event
+ * @returns {number}
+ */
+export function getArrivalIndex(event) {
+  return event.unsigned?.["org.dunmore.weft.arrival_index"] ?? -1;
+}
+
+/**
+ * Returns `events` without the content that the redactions among `newEvents` remove.
+ * @param {MatrixEvent[]} events
+ * @param {MatrixEvent[]} newEvents
+ * @returns {MatrixEvent[]}
+ */
+export function applyRedactions(events, newEvents) {
+  const redactedIds = new Set(newEvents.map((event) => event.redacts));
+  return events.map((event) =>
+    redactedIds.has(event.event_id)
+      ? {
+          ...event,
+          content: { membership: event.content.membership, sealed: event.content.sealed },
+          unsigned: { ...event.unsigned, redacted_because: {} },
+        }
+      : event,
+  );
+}
+
+/**
+ * An automatic seal hides only the messages that ignore one event, such as their sender's ban.
+ * @param {MatrixEvent["content"]} content
+ */
+export function getSealKind(content) {
+  if (content.sealed !== true) return "none";
+  return content.ignored_event ? "automatic" : "manual";
+}
+
+/** @param {string} userId */
+export function getServerName(userId) {
+  return userId.slice(userId.indexOf(":") + 1);
+}
+
+/**
+ * Event content comes from other users, so any property may have any type.
+ * @param {unknown} value
+ */
+export function toText(value) {
+  return typeof value === "string" ? value : "";
+}

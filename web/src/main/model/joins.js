@@ -1,0 +1,66 @@
+/** @import { ApiError } from "./api.js" */
+import { callApi, encodePath, requireApiError, sleepMillis } from "./api.js";
+import { notifyChange } from "./changes.js";
+import { RETRY_MILLIS } from "./task.js";
+
+/** A join waits until the server has the room's history. The request is repeated after this long without a response. */
+const JOIN_TIMEOUT_MILLIS = 300_000;
+
+/**
+ * @typedef {object} PendingJoin
+ * @property {string} address a room ID or an alias
+ * @property {string} name
+ * @property {number} startMillis
+ * @property {ApiError} [failure]
+ */
+
+/** The joins that are running or have failed. */
+export class Joins {
+  /** @type {Map<string, PendingJoin>} */
+  entriesByAddress = new Map();
+
+  /** @param {string} address */
+  isJoining(address) {
+    const entry = this.entriesByAddress.get(address);
+    return entry !== undefined && !entry.failure;
+  }
+
+  /** @param {string} address */
+  removeEntry(address) {
+    this.entriesByAddress.delete(address);
+    notifyChange();
+  }
+
+  /**
+   * Returns the room's ID, or undefined if the join failed or is already running.
+   * @param {string} address
+   * @param {string} name
+   * @param {string} serverName a server to ask first; may be empty
+   * @returns {Promise<string | undefined>}
+   */
+  async joinRoom(address, name, serverName) {
+    if (this.isJoining(address)) return undefined;
+    /** @type {PendingJoin} */
+    const entry = { address, name, startMillis: Date.now() };
+    this.entriesByAddress.set(address, entry);
+    notifyChange();
+    while (!entry.failure) {
+      try {
+        const path = encodePath`/join/${address}?via=${serverName}`;
+        const response = await callApi("POST", path, {}, { idleTimeoutMillis: JOIN_TIMEOUT_MILLIS });
+        this.removeEntry(address);
+        return response.room_id;
+      } catch (error) {
+        const failure = requireApiError(error);
+        // Status 502 means that no server of the room is reachable, which can last for hours.
+        if (failure.isTemporary() && ![401, 500, 502, 507].includes(failure.status)) {
+          await sleepMillis(failure.body.retry_after_ms ?? RETRY_MILLIS);
+        } else {
+          entry.failure = failure;
+        }
+      }
+    }
+    notifyChange();
+    return undefined;
+  }
+}

@@ -1,0 +1,158 @@
+/** @import { MatrixEvent } from "./events.js" */
+/** @import { Room } from "./room.js" */
+import { callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { notifyChange } from "./changes.js";
+import { getArrivalIndex } from "./events.js";
+import { listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
+import { Task } from "./task.js";
+
+const OWN_MESSAGES_FILTER = JSON.stringify({ types: ["m.room.message"], senders: [ownUserId] });
+const CHECK_INTERVAL_MILLIS = 1000;
+
+/**
+ * @typedef {object} Attempt
+ * @property {string} [deviceId]
+ * @property {number} arrivalIndex the last arrival that the sync had delivered before the attempt
+ * @property {string[]} earlierIds the events of earlier messages that the sync had not delivered yet
+ *
+ * @typedef {object} OutgoingMessage
+ * @property {string} transactionId
+ * @property {string} roomId
+ * @property {string} text
+ * @property {Attempt} [firstAttempt]
+ * @property {{status: number, body: Record<string, any>}} [failure] the response to the last attempt
+ * @property {boolean} [isRefused] whether the server refused it permanently
+ * @property {string} [eventId] set once the server has saved it
+ * @property {boolean} [isHidden] whether the server has saved it, but a seal hides it
+ */
+
+/** The user's messages until the timeline has them. They are stored, shared by all tabs, and sent in order for each room. */
+export class Outbox {
+  /** @type {OutgoingMessage[]} */
+  messages = listValues("outbox");
+  /** @type {Map<string, Task>} */
+  #sendTasksByRoomId = new Map();
+  #checkTask = new Task(CHECK_INTERVAL_MILLIS);
+  #rooms;
+
+  /** @param {Map<string, Room>} rooms */
+  constructor(rooms) {
+    this.#rooms = rooms;
+    addEventListener("storage", () => this.#readMessages());
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {string} text
+   */
+  addMessage(roomId, text) {
+    // One key for each message, so that two tabs cannot overwrite each other's messages.
+    const transactionId = createTransactionId();
+    writeValue("outbox", transactionId, { transactionId, roomId, text });
+    this.#readMessages();
+  }
+
+  /** @param {OutgoingMessage} message */
+  removeMessage(message) {
+    writeValue("outbox", message.transactionId, null);
+    this.#readMessages();
+  }
+
+  /**
+   * Returns the messages to show below the timeline of `room`.
+   * @param {Room} room
+   */
+  listMessages(room) {
+    return this.messages.filter((message) => message.roomId === room.id && !this.#isInTimeline(message));
+  }
+
+  startRequests() {
+    for (const message of this.messages) {
+      if (this.#isInTimeline(message)) {
+        this.removeMessage(message);
+      } else if (message.eventId) {
+        const room = this.#rooms.get(message.roomId);
+        const isKnownHidden = message.isHidden && (room?.section !== "join" || room.state.isOwnUserSealed());
+        if (!isKnownHidden) this.#checkTask.startIfDue(() => this.#checkVisibility(message));
+      } else if (!message.isRefused) {
+        const task = this.#sendTasksByRoomId.get(message.roomId) ?? new Task();
+        this.#sendTasksByRoomId.set(message.roomId, task);
+        task.startIfDue(() => this.#sendMessage(message));
+      }
+    }
+  }
+
+  /** @param {OutgoingMessage} message */
+  #isInTimeline({ roomId, eventId, transactionId }) {
+    return this.#rooms
+      .get(roomId)
+      ?.timeline.events.some((event) => event.event_id === eventId || event.unsigned?.transaction_id === transactionId);
+  }
+
+  /** @param {OutgoingMessage} message */
+  async #sendMessage(message) {
+    const { roomId, transactionId, text, firstAttempt } = message;
+    if (!firstAttempt) {
+      const arrivalIndex = this.#rooms.get(roomId)?.unread.lastArrival.index ?? Number.MAX_SAFE_INTEGER;
+      const earlierIds = this.messages.flatMap(({ eventId }) => eventId ?? []);
+      this.#updateMessage(message, { firstAttempt: { deviceId: session?.device_id, arrivalIndex, earlierIds } });
+    }
+    try {
+      const path = encodePath`/rooms/${roomId}/send/m.room.message/${transactionId}`;
+      const eventId =
+        (await this.#findEarlierCopy(message)) ??
+        (await callApi("PUT", path, { msgtype: "m.text", body: text })).event_id;
+      this.#updateMessage(message, { eventId, failure: undefined });
+    } catch (error) {
+      const failure = requireApiError(error);
+      const isRefused = !failure.isTemporary();
+      this.#updateMessage(message, { failure: { status: failure.status, body: failure.body }, isRefused });
+      if (!isRefused) throw error;
+    }
+  }
+
+  /**
+   * A transaction ID is valid for one device. After a new login, the history tells whether an earlier attempt succeeded.
+   * @param {OutgoingMessage} message
+   */
+  async #findEarlierCopy({ roomId, text, firstAttempt }) {
+    if (!firstAttempt || firstAttempt.deviceId === session?.device_id) return undefined;
+    for (let token = ""; ; ) {
+      /** @type {{chunk: MatrixEvent[], end?: string}} */
+      const page = await callApi(
+        "GET",
+        encodePath`/rooms/${roomId}/messages?dir=b&limit=20&filter=${OWN_MESSAGES_FILTER}&from=${token}`,
+      );
+      const candidates = page.chunk.filter((event) => getArrivalIndex(event) > firstAttempt.arrivalIndex);
+      const copy = candidates.find(
+        (event) => event.content.body === text && !firstAttempt.earlierIds.includes(event.event_id),
+      );
+      if (copy || candidates.length < page.chunk.length || !page.end) return copy?.event_id;
+      token = page.end;
+    }
+  }
+
+  /** @param {OutgoingMessage} message */
+  async #checkVisibility(message) {
+    const event = await fetchOptional(encodePath`/rooms/${message.roomId}/event/${message.eventId ?? ""}`);
+    const syncedIndex = this.#rooms.get(message.roomId)?.unread.lastArrival.index ?? Infinity;
+    if (!event) this.#updateMessage(message, { isHidden: true });
+    else if (getArrivalIndex(event) <= syncedIndex) this.removeMessage(message);
+  }
+
+  /**
+   * Does nothing if the message was removed meanwhile, in any tab.
+   * @param {OutgoingMessage} message
+   * @param {Partial<OutgoingMessage>} changes
+   */
+  #updateMessage({ transactionId }, changes) {
+    const stored = readValue("outbox", transactionId);
+    if (stored) writeValue("outbox", transactionId, { ...stored, ...changes });
+    this.#readMessages();
+  }
+
+  #readMessages() {
+    this.messages = listValues("outbox");
+    notifyChange();
+  }
+}

@@ -1,0 +1,99 @@
+/** @import { TextKey } from "../text/translate.js" */
+import { notifyChange } from "./changes.js";
+
+/** @typedef {{user_id: string, device_id: string, access_token: string}} Session */
+/** @typedef {"outbox" | "draft" | "cache"} Category */
+
+const SESSION_KEY = "weft.session";
+
+const storedSession = localStorage.getItem(SESSION_KEY);
+
+/**
+ * It becomes null at a logout in any tab. A login restarts the page, so no state outlives its user.
+ * @type {Session | null}
+ */
+export let session = JSON.parse(storedSession ?? "null");
+export const ownUserId = session?.user_id ?? "";
+/** @type {TextKey | undefined} why the session ended */
+export let logoutNoticeKey;
+
+addEventListener("storage", () => {
+  const newSession = localStorage.getItem(SESSION_KEY);
+  if (newSession === null && session) endSession();
+  else if (newSession !== null && newSession !== storedSession) location.reload();
+});
+
+/** @param {Session} newSession */
+export function startSession(newSession) {
+  localStorage.setItem(SESSION_KEY, JSON.stringify(newSession));
+  location.reload();
+}
+
+/**
+ * Deletes the login and the cached history. Drafts and unsent messages stay for the user's next login.
+ * @param {TextKey} [noticeKey] a text for the login form
+ */
+export function endSession(noticeKey) {
+  if (isSessionCurrent()) {
+    localStorage.removeItem(SESSION_KEY);
+    deleteValues("cache");
+  }
+  session = null;
+  logoutNoticeKey = noticeKey;
+  notifyChange();
+}
+
+function isSessionCurrent() {
+  return localStorage.getItem(SESSION_KEY) === storedSession;
+}
+
+/** @param {Category} category */
+function getPrefix(category) {
+  return `weft.${category}.${ownUserId} `;
+}
+
+/** @param {Category} category */
+function listKeys(category) {
+  return Object.keys(localStorage).filter((key) => key.startsWith(getPrefix(category)));
+}
+
+/**
+ * @param {Category} category
+ * @param {string} name
+ */
+export function readValue(category, name) {
+  return JSON.parse(localStorage.getItem(getPrefix(category) + name) ?? "null");
+}
+
+/**
+ * Returns the user's values in the order of their names.
+ * @param {Category} category
+ */
+export function listValues(category) {
+  return listKeys(category)
+    .sort()
+    .map((key) => JSON.parse(localStorage[key]));
+}
+
+/**
+ * Stores a value of the user, or deletes it if it is null. If the quota is exceeded, the cache is deleted to make room.
+ * @param {Category} category
+ * @param {string} name
+ * @param {unknown} value
+ */
+export function writeValue(category, name, value) {
+  if (!isSessionCurrent()) return;
+  const key = getPrefix(category) + name;
+  try {
+    if (value === null) localStorage.removeItem(key);
+    else localStorage.setItem(key, JSON.stringify(value));
+  } catch {
+    deleteValues("cache");
+    if (category !== "cache") localStorage.setItem(key, JSON.stringify(value));
+  }
+}
+
+/** @param {Category[]} categories */
+export function deleteValues(...categories) {
+  for (const key of categories.flatMap(listKeys)) localStorage.removeItem(key);
+}

@@ -1,0 +1,137 @@
+/** @import { Section } from "./room.js" */
+import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
+import { notifyChange } from "./changes.js";
+import { Joins } from "./joins.js";
+import { Outbox } from "./outbox.js";
+import { Room } from "./room.js";
+import { ownUserId } from "./storage.js";
+import { SyncLoop } from "./sync.js";
+
+/** Delayed requests start, and durations on the screen advance, at this interval. */
+const TICK_INTERVAL_MILLIS = 500;
+const SAVE_INTERVAL_MILLIS = 5000;
+
+/** All state of the page. Views render from it, and after each change it starts the requests that the state calls for. */
+class Store {
+  rooms = new Map(loadRooms().map((room) => [room.id, room]));
+  outbox = new Outbox(this.rooms);
+  joins = new Joins();
+  sync = new SyncLoop();
+  hasSynced = false;
+  /** @type {Record<string, unknown>} the content of m.direct: the IDs of the direct rooms with each user */
+  directRoomIds = {};
+  /** The selected tab of the open room. */
+  panel = "chat";
+  #selectedRoomId = location.hash.slice(1);
+
+  startUpdates() {
+    addEventListener("hashchange", () => {
+      if (location.hash.slice(1) !== this.#selectedRoomId) this.selectRoom(location.hash.slice(1));
+    });
+    addEventListener("pagehide", () => this.#saveRooms());
+    document.addEventListener("visibilitychange", () => (document.hidden ? this.#saveRooms() : notifyChange()));
+    setInterval(notifyChange, TICK_INTERVAL_MILLIS);
+    setInterval(() => this.#saveRooms(), SAVE_INTERVAL_MILLIS);
+    this.sync.runLoop((response) => this.#applySync(response));
+  }
+
+  getOpenRoom() {
+    const room = this.rooms.get(this.#selectedRoomId);
+    return room?.section === "invite" ? undefined : room;
+  }
+
+  /** @param {string} roomId empty to select no room */
+  selectRoom(roomId) {
+    const previousRoom = this.getOpenRoom();
+    if (previousRoom && previousRoom.id !== roomId) {
+      previousRoom.unread.resetDivider();
+      previousRoom.network.status = undefined;
+    }
+    location.hash = this.#selectedRoomId = roomId;
+    this.selectPanel("chat");
+  }
+
+  /** @param {string} panel */
+  selectPanel(panel) {
+    this.panel = panel;
+    notifyChange();
+  }
+
+  /** @param {string} roomId */
+  removeRoom(roomId) {
+    this.rooms.delete(roomId);
+    deleteRoom(roomId);
+    notifyChange();
+  }
+
+  /** Call it after each render, when the timeline's viewport is known. */
+  startRequests() {
+    this.outbox.startRequests();
+    for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
+    const room = this.getOpenRoom();
+    if (!room || document.hidden) return;
+    room.isDirty = true;
+    if (room.isFromCache || this.sync.failure?.status === 0) return;
+    if (this.panel === "chat") room.timeline.startRequests();
+    if (room.section !== "join") return;
+    room.network.startRequests();
+    if (this.panel === "chat") {
+      room.unread.recordViewport();
+      room.late.startLabelRequest();
+    }
+    if (this.panel === "people") room.startMembersRequest();
+    // The list is also loaded in advance, once the room is idle, so that it can be read without a connection.
+    const isIdle = room.timeline.isCurrent() && room.network.status?.pending_event_count === 0;
+    if (this.panel === "late" || isIdle) room.late.startListRequest(this.panel === "late");
+  }
+
+  /** @param {Record<string, any>} response */
+  #applySync(response) {
+    const unconfirmedCount = this.#listUnconfirmedRooms().length;
+    for (const section of /** @type {Section[]} */ (["leave", "invite", "join"])) {
+      for (const [roomId, update] of Object.entries(response.rooms?.[section] ?? {})) {
+        this.#applyRoomUpdate(roomId, section, update);
+      }
+    }
+    for (const event of response.account_data?.events ?? []) {
+      if (event.type === "m.direct") this.directRoomIds = event.content;
+    }
+    // A large initial sync takes several responses. It has ended when one confirms no further room.
+    const unconfirmedRooms = this.#listUnconfirmedRooms();
+    if (this.hasSynced && unconfirmedRooms.length === unconfirmedCount) {
+      for (const room of unconfirmedRooms) this.removeRoom(room.id);
+    }
+    this.hasSynced = true;
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {Section} section
+   * @param {Record<string, any>} update
+   */
+  #applyRoomUpdate(roomId, section, update) {
+    const knownRoom = this.rooms.get(roomId);
+    // A new join or invite comes with the full state, which replaces the known one.
+    const room =
+      knownRoom && (knownRoom.section === section || section === "leave") ? knownRoom : new Room(roomId, section);
+    room.section = section;
+    room.applySync(update);
+    this.rooms.set(roomId, room);
+    // After a kick or a ban, the room stays listed with the cause until the user dismisses it.
+    const hasLeft = section === "leave" && (room.getOwnMemberEvent()?.sender ?? ownUserId) === ownUserId;
+    if (hasLeft && this.outbox.listMessages(room).length === 0) this.removeRoom(roomId);
+  }
+
+  #listUnconfirmedRooms() {
+    return [...this.rooms.values()].filter((room) => room.isFromCache);
+  }
+
+  #saveRooms() {
+    for (const room of this.rooms.values()) {
+      if (room.isDirty) saveRoom(room);
+      room.isDirty = false;
+    }
+  }
+}
+
+export const store = new Store();

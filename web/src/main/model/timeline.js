@@ -1,0 +1,268 @@
+/** @import { MatrixEvent } from "./events.js" */
+/** @import { Room } from "./room.js" */
+import { callApi, encodePath, fetchOptional } from "./api.js";
+import { notifyChange } from "./changes.js";
+import { applyRedactions, MEMBER_TYPE, MESSAGE_TYPES, SEAL_TYPE } from "./events.js";
+import { Task } from "./task.js";
+
+const ROW_TYPES = [...MESSAGE_TYPES, MEMBER_TYPE, SEAL_TYPE];
+const FILTER = JSON.stringify({ types: ROW_TYPES, lazy_load_members: true });
+const PAGE_SIZE = 50;
+const MAX_WINDOW_SIZE = 200;
+/** The next page is loaded when fewer events than this lie between the viewport and an end of the window. */
+const PREFETCH_DISTANCE = 15;
+/** Limits the traffic of a catch-up, in which every sync response outdates the window. */
+const RELOAD_INTERVAL_MILLIS = 1000;
+
+/**
+ * @typedef {object} Anchor the scroll position
+ * @property {string} eventId
+ * @property {number} offsetPixels the distance of that event's row from the top of the viewport
+ *
+ * @typedef {object} Edge an end of the window, beyond which there may be more events
+ * @property {string} [token] absent after the window was trimmed at this end
+ */
+
+/**
+ * A window of at most MAX_WINDOW_SIZE consecutive events, in the history order that all servers share. Only the server
+ * orders events: a new event is appended if it is certain to be the last, and otherwise the window is loaded again.
+ */
+export class Timeline {
+  /** @type {MatrixEvent[]} */
+  events = [];
+  /** @type {Anchor | null} null while the viewport follows the newest event */
+  anchor = null;
+  /** @type {{b: Edge | null, f: Edge | null}} by direction of pagination; null at an end of the history */
+  edges = { b: {}, f: null };
+  /** @type {string[]} */
+  visibleIds = [];
+  /** @type {string | undefined} the event to show next; empty for the newest */
+  jumpTarget;
+  loadTask = new Task();
+  #isStale = true;
+  #nextReloadMillis = 0;
+  /** @type {MatrixEvent[][]} what the sync has delivered during the running request, whose response may lack it */
+  #concurrentBatches = [];
+  #room;
+
+  /** @param {Room} room */
+  constructor(room) {
+    this.#room = room;
+  }
+
+  markStale() {
+    this.#isStale = true;
+  }
+
+  isCurrent() {
+    return !this.#isStale && !this.loadTask.isRunning;
+  }
+
+  /** @param {string} eventId */
+  findIndex(eventId) {
+    return this.events.findIndex((event) => event.event_id === eventId);
+  }
+
+  /**
+   * For an event outside the window, the result is an estimate from its timestamp.
+   * @param {MatrixEvent} event
+   */
+  isAboveViewport(event) {
+    const index = this.findIndex(event.event_id);
+    const firstVisibleIndex = this.findIndex(this.visibleIds[0]);
+    if (index >= 0) return index < firstVisibleIndex;
+    if (this.isCurrent() && !this.edges.f) return true;
+    return event.origin_server_ts < this.events[firstVisibleIndex]?.origin_server_ts;
+  }
+
+  /** @param {MatrixEvent[]} newEvents in order of arrival */
+  addLiveEvents(newEvents) {
+    if (this.loadTask.isRunning) this.#concurrentBatches.push(newEvents);
+    this.#applyLiveEvents(newEvents);
+  }
+
+  /**
+   * Moves the viewport to an event, or to the newest if `eventId` is empty.
+   * @param {string} eventId
+   */
+  jumpToEvent(eventId) {
+    const isLoaded = eventId ? this.findIndex(eventId) >= 0 : !this.edges.f;
+    this.jumpTarget = isLoaded ? undefined : eventId;
+    if (isLoaded) this.anchor = createAnchor(eventId);
+    notifyChange();
+  }
+
+  /** Starts the request that the viewport needs next, if any. */
+  startRequests() {
+    const target = this.jumpTarget;
+    if (target !== undefined) {
+      this.#startLoad(() => this.#loadJumpTarget(target));
+    } else if (this.#isStale && performance.now() >= this.#nextReloadMillis) {
+      this.#startLoad(() => this.#reloadWindow());
+    } else if (this.edges.f && this.#isNearViewport(this.events.slice(-PREFETCH_DISTANCE))) {
+      this.#startLoad(() => this.#loadPage("f"));
+    } else if (this.edges.b && this.#isNearViewport(this.events.slice(0, PREFETCH_DISTANCE))) {
+      this.#startLoad(() => this.#loadPage("b"));
+    }
+  }
+
+  /** Returns the page around the viewport, for the cache. */
+  createSnapshot() {
+    const anchorIndex = this.anchor ? this.findIndex(this.anchor.eventId) : this.events.length;
+    const endIndex = Math.min(this.events.length, Math.max(PAGE_SIZE, anchorIndex + PAGE_SIZE / 2));
+    return {
+      events: this.events.slice(0, endIndex).slice(-PAGE_SIZE),
+      anchor: this.anchor,
+      edges: { b: {}, f: this.edges.f || endIndex < this.events.length ? {} : null },
+    };
+  }
+
+  /** @param {MatrixEvent[]} events */
+  #isNearViewport(events) {
+    return events.length === 0 || events.some((event) => this.visibleIds.includes(event.event_id));
+  }
+
+  /** @param {MatrixEvent[]} newEvents */
+  #applyLiveEvents(newEvents) {
+    const knownIds = new Set(this.events.map((event) => event.event_id));
+    let maxTimestamp = Math.max(...this.events.map((event) => event.origin_server_ts));
+    const appended = [];
+    for (const event of newEvents) {
+      if (!ROW_TYPES.includes(event.type) || knownIds.has(event.event_id)) continue;
+      // A message of this device depends on every earlier arrival. Any other event can precede a later timestamp.
+      this.#isStale ||= event.origin_server_ts <= maxTimestamp && !event.unsigned?.transaction_id;
+      if (this.#isStale || this.edges.f) continue;
+      maxTimestamp = Math.max(maxTimestamp, event.origin_server_ts);
+      appended.push(event);
+    }
+    this.events = applyRedactions([...this.events, ...appended], newEvents);
+    this.#trimWindow();
+  }
+
+  /** Drops the events that are farthest from the viewport. */
+  #trimWindow() {
+    const excessCount = this.events.length - MAX_WINDOW_SIZE;
+    if (excessCount <= 0) return;
+    const anchorIndex = this.anchor ? this.findIndex(this.anchor.eventId) : this.events.length;
+    const startIndex = Math.max(0, Math.min(excessCount, anchorIndex - MAX_WINDOW_SIZE / 2));
+    if (startIndex > 0) this.edges.b = {};
+    if (startIndex < excessCount) this.edges.f = {};
+    this.events = this.events.slice(startIndex, startIndex + MAX_WINDOW_SIZE);
+  }
+
+  /** @param {() => Promise<void>} load */
+  #startLoad(load) {
+    this.loadTask.startIfDue(async () => {
+      const wasStale = this.#isStale;
+      this.#concurrentBatches = [];
+      try {
+        await load();
+      } catch (error) {
+        // After a restore of the server's disk, a token can be invalid. Reloading replaces it.
+        this.#isStale = true;
+        throw error;
+      }
+      if (wasStale) this.#nextReloadMillis = performance.now() + RELOAD_INTERVAL_MILLIS;
+      for (const batch of this.#concurrentBatches.splice(0)) this.#applyLiveEvents(batch);
+    });
+  }
+
+  /** @param {string} eventId */
+  async #loadJumpTarget(eventId) {
+    const wasStale = this.#isStale;
+    this.#isStale = false;
+    const window = await this.#fetchWindow(eventId);
+    const isRequested = this.jumpTarget === eventId;
+    if (isRequested) this.jumpTarget = undefined;
+    if (isRequested && window) Object.assign(this, window, { anchor: createAnchor(eventId) });
+    else this.#isStale ||= wasStale;
+  }
+
+  /** Replaces the window with the one around the viewport. The old events stay on the screen until then. */
+  async #reloadWindow() {
+    this.#isStale = false;
+    const anchorIndex = this.anchor ? this.findIndex(this.anchor.eventId) : -1;
+    // A seal may have hidden the anchor's event. Earlier events are then tried, at doubling distances.
+    let window;
+    let centerId = "";
+    for (let distance = 0; !window; distance = 2 * distance + 1) {
+      centerId = this.events[anchorIndex - distance]?.event_id ?? "";
+      window = await this.#fetchWindow(centerId);
+    }
+    const anchorId = this.anchor?.eventId;
+    const coversViewport = anchorId ? window.events.some((event) => event.event_id === anchorId) : !window.edges.f;
+    if (coversViewport) Object.assign(this, window);
+    else if (anchorId === this.events[anchorIndex]?.event_id)
+      Object.assign(this, window, { anchor: createAnchor(centerId) });
+    else this.#isStale = true;
+  }
+
+  /**
+   * Returns the events around `eventId`, the newest if it is empty, or undefined if the server does not show that event.
+   * @param {string} eventId
+   * @returns {Promise<Pick<Timeline, "events" | "edges"> | undefined>}
+   */
+  async #fetchWindow(eventId) {
+    if (!eventId) {
+      const { events, edge } = await this.#fetchPage("b", "");
+      return { events, edges: { b: edge, f: null } };
+    }
+    const context = await fetchOptional(this.#getContextPath(eventId, PAGE_SIZE + 2 * PREFETCH_DISTANCE));
+    if (!context) return undefined;
+    /** @type {MatrixEvent[]} */
+    const events = [...context.events_before.reverse(), context.event, ...context.events_after];
+    // The state of this response is that of an earlier time, so it serves only for display names.
+    this.#room.historicState.applyEvents(context.state);
+    return { events, edges: { b: { token: context.start }, f: { token: context.end } } };
+  }
+
+  /** @param {"b" | "f"} direction */
+  async #loadPage(direction) {
+    const isBackward = direction === "b";
+    const getEdgeId = () => this.events.at(isBackward ? 0 : -1)?.event_id ?? "";
+    const edgeId = getEdgeId();
+    const token =
+      this.edges[direction]?.token ??
+      (await callApi("GET", this.#getContextPath(edgeId, 0)))[isBackward ? "start" : "end"];
+    const { events, edge } = await this.#fetchPage(direction, token);
+    // If live events have trimmed this end meanwhile, the page is no longer adjacent.
+    if (getEdgeId() !== edgeId) return;
+    const newEvents = events.filter((event) => this.findIndex(event.event_id) < 0);
+    this.events = isBackward ? [...newEvents, ...this.events] : [...this.events, ...newEvents];
+    this.edges[direction] = edge;
+    this.#trimWindow();
+  }
+
+  /**
+   * @param {"b" | "f"} direction
+   * @param {string} token
+   * @returns {Promise<{events: MatrixEvent[], edge: Edge | null}>}
+   */
+  async #fetchPage(direction, token) {
+    const page = await callApi(
+      "GET",
+      encodePath`/rooms/${this.#room.id}/messages?dir=${direction}&limit=${PAGE_SIZE}&filter=${FILTER}&from=${token}`,
+    );
+    this.#room.historicState.applyEvents(page.state ?? []);
+    return {
+      events: direction === "b" ? page.chunk.reverse() : page.chunk,
+      edge: page.end ? { token: page.end } : null,
+    };
+  }
+
+  /**
+   * @param {string} eventId
+   * @param {number} limit
+   */
+  #getContextPath(eventId, limit) {
+    return encodePath`/rooms/${this.#room.id}/context/${eventId}?limit=${limit}&filter=${FILTER}`;
+  }
+}
+
+/**
+ * Returns the scroll position of a jump to `eventId`, or to the newest event if it is empty.
+ * @param {string} eventId
+ */
+function createAnchor(eventId) {
+  return eventId ? { eventId, offsetPixels: 96 } : null;
+}

@@ -1,0 +1,39 @@
+/** @import { TextKey } from "./translate.js" */
+import { InputError } from "../model/actions.js";
+import { ApiError } from "../model/api.js";
+import { getText } from "./translate.js";
+
+/** @type {Record<string, TextKey | undefined>} */
+const KEYS_BY_ERROR_CODE = {
+  M_INVALID_USERNAME: "invalidUserName",
+  M_ROOM_IN_USE: "addressInUse",
+  M_TOO_LARGE: "tooLarge",
+  M_USER_IN_USE: "userNameInUse",
+};
+
+/** @type {Record<number, TextKey | undefined>} */
+const KEYS_BY_STATUS = {
+  0: "noConnection",
+  400: "invalidRequest",
+  403: "forbidden",
+  404: "notFound",
+  429: "serverBusy",
+  502: "otherServerUnreachable",
+  503: "serverNotReady",
+  507: "diskFull",
+};
+
+/** These cover many causes, so the server's English text is offered as a detail. */
+const GENERAL_KEYS = ["invalidRequest", "forbidden", "notFound", "unexpectedError"];
+
+/**
+ * Returns a sentence in the user's language, and a technical detail, which may be empty.
+ * @param {unknown} error
+ */
+export function describeError(error) {
+  /** @type {TextKey} */
+  let key = "unexpectedError";
+  if (error instanceof InputError) key = error.textKey;
+  if (error instanceof ApiError) key = KEYS_BY_ERROR_CODE[error.body.errcode] ?? KEYS_BY_STATUS[error.status] ?? key;
+  return { summary: getText(key), detail: GENERAL_KEYS.includes(key) && error instanceof Error ? error.message : "" };
+}

@@ -1,0 +1,31 @@
+/** @import { Room } from "../model/room.js" */
+import { store } from "../model/store.js";
+import { getText } from "../text/translate.js";
+import { Button } from "./controls.js";
+import { renderMessage } from "./message.js";
+import { h } from "./preact.js";
+
+/** @param {{room: Room}} props */
+export function LatePanel({ room }) {
+  const { late } = room;
+  const { page, pageTokens } = late;
+  const nextToken = page?.nextToken;
+  const hasFailed = store.sync.failure || late.listTask.hasFailed;
+  const hintKey = page?.events.length === 0 ? "nothingLate" : "latestFirst";
+  return h(
+    "section",
+    { key: pageTokens.length, class: "scrolling" },
+    h("h3", null, getText("lateHeading")),
+    hasFailed
+      ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
+      : h("p", { class: "detail" }, getText(page ? hintKey : "loading")),
+    h(
+      "ol",
+      { id: "late-list" },
+      page?.events.map((event, index) => renderMessage(room, event, { arrivalTime: page.arrivalTimes[index] })),
+    ),
+    nextToken && h(Button, { label: "nextPage", action: () => late.selectPage([...pageTokens, nextToken]) }),
+    pageTokens.length > 0 &&
+      h(Button, { label: "previousPage", action: () => late.selectPage(pageTokens.slice(0, -1)) }),
+  );
+}

@@ -1,0 +1,30 @@
+/** @import { MatrixEvent } from "../model/events.js" */
+import { isRedacted, toText } from "../model/events.js";
+import { getText } from "../text/translate.js";
+import { h } from "./preact.js";
+
+/** A web address without the punctuation after it. It excludes invisible characters, so a link's text is its target. */
+const LINK = /(https?:\/\/(?:[^\s\p{C}<>"()]|\([^\s\p{C}<>"()]*\))+(?<![.,;:!?'\]»،؛؟]))/iu;
+
+/**
+ * The content of a message. It is the only component that depends on the message's type.
+ * @param {{event: MatrixEvent}} props
+ */
+export function MessageBody({ event }) {
+  if (isRedacted(event)) return h("p", { class: "removed" }, getText("messageRemoved"));
+  const text = event.type === "m.room.message" ? toText(event.content.body) : "";
+  return text ? h(LinkedText, { text }) : h("p", { class: "removed" }, getText("messageUnsupported"));
+}
+
+/** @param {{text: string}} props */
+export function LinkedText({ text }) {
+  return h(
+    "p",
+    { class: "text", dir: "auto" },
+    text
+      .split(LINK)
+      .map((part, index) =>
+        index % 2 === 0 ? part : h("a", { href: part, dir: "ltr", target: "_blank", rel: "noopener noreferrer" }, part),
+      ),
+  );
+}

@@ -1,0 +1,140 @@
+/** @import { MatrixEvent } from "../model/events.js" */
+/** @import { OutgoingMessage } from "../model/outbox.js" */
+/** @import { Room } from "../model/room.js" */
+import { redactEvent } from "../model/actions.js";
+import { ApiError } from "../model/api.js";
+import { isRedacted } from "../model/events.js";
+import { ownUserId } from "../model/storage.js";
+import { store } from "../model/store.js";
+import { formatDuration, formatTime, getText } from "../text/translate.js";
+import { Button, ErrorText, UserName } from "./controls.js";
+import { showConfirmation } from "./dialog.js";
+import { LinkedText, MessageBody } from "./message-body.js";
+import { h, memoizeComponent } from "./preact.js";
+import { getRoomTitle } from "./room-list.js";
+
+/**
+ * @typedef {object} Delivery
+ * @property {number} [arrivalTime] when a late message reached this server
+ * @property {number} [holderCount] for the user's own messages
+ * @property {boolean} [isLowerBound]
+ * @property {number} [serverCount]
+ *
+ * @typedef {Delivery & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, dayOfMonth: number}} MessageProps
+ */
+
+const MemoizedMessage = memoizeComponent(Message);
+
+/**
+ * Passes all that the row shows as properties, because it renders again only when one of them changes.
+ * @param {Room} room
+ * @param {MatrixEvent} event
+ * @param {Delivery} delivery
+ */
+export function renderMessage(room, event, delivery) {
+  return h(MemoizedMessage, {
+    key: event.event_id,
+    room,
+    event,
+    displayName: room.getDisplayName(event.sender),
+    canRedact: room.section === "join" && (event.sender === ownUserId || room.state.hasPower(ownUserId, "redact")),
+    dayOfMonth: new Date().getDate(),
+    ...delivery,
+  });
+}
+
+/** @param {MessageProps} props */
+function Message({ room, event, displayName, canRedact, arrivalTime, ...delivery }) {
+  const isOwn = event.sender === ownUserId;
+  return h(
+    "li",
+    { class: isOwn ? "message own" : "message", "data-event-id": event.event_id },
+    !isOwn && h("p", { class: "sender" }, h(UserName, { userId: event.sender, displayName })),
+    h(MessageBody, { event }),
+    h(
+      "footer",
+      { class: "detail" },
+      h("bdi", null, formatTime(event.origin_server_ts)),
+      arrivalTime
+        ? renderLabel(
+            "warning",
+            getText("arrivedLate", { duration: formatDuration(arrivalTime - event.origin_server_ts) }),
+          )
+        : null,
+      event.unsigned?.["org.dunmore.weft.concurrent_with_ban"] && renderLabel("error", getText("concurrentWithBan")),
+      !isRedacted(event) && [
+        renderHolders(delivery),
+        canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
+      ],
+    ),
+  );
+}
+
+/**
+ * @param {Room} room
+ * @param {OutgoingMessage} message
+ */
+export function renderOutgoingMessage(room, message) {
+  const { transactionId, text, failure, isRefused, isHidden, eventId } = message;
+  const removeMessage = () => store.outbox.removeMessage(message);
+  const editMessage = () => {
+    room.setDraft([text, room.draftText].filter(Boolean).join("\n"));
+    removeMessage();
+  };
+  const isFinal = isRefused || isHidden;
+  return h(
+    "li",
+    { key: transactionId, class: "message own" },
+    h(LinkedText, { text }),
+    failure && failure.status !== 0 && h(ErrorText, { error: new ApiError(failure.status, failure.body) }),
+    h(
+      "footer",
+      { class: "detail" },
+      renderSendState(room, message),
+      isRefused && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
+      (isFinal || !eventId) && h(Button, { label: isFinal ? "discard" : "cancel", action: removeMessage }),
+    ),
+  );
+}
+
+/**
+ * @param {Room} room
+ * @param {OutgoingMessage} message
+ */
+function renderSendState(room, { failure, isRefused, isHidden, eventId }) {
+  if (isRefused) return renderLabel("error", getText("notSent"));
+  if (isHidden || (eventId && room.state.isOwnUserSealed())) return renderLabel("error", getText("hiddenBySeal"));
+  if (eventId) return getText("saved");
+  return failure || store.sync.failure ? renderLabel("warning", getText("notConfirmed")) : getText("sending");
+}
+
+/** @param {Delivery} delivery */
+function renderHolders({ holderCount, isLowerBound, serverCount: count = 1 }) {
+  if (holderCount === undefined) return null;
+  if (holderCount >= count)
+    return h("span", { class: "delivered" }, getText(count > 1 ? "heldByAll" : "saved", { count }));
+  return renderLabel(
+    "warning",
+    getText(isLowerBound ? "heldByAtLeast" : "heldBySome", { holders: holderCount, count }),
+  );
+}
+
+/**
+ * @param {"warning" | "error"} severity
+ * @param {string} text
+ */
+function renderLabel(severity, text) {
+  return h("span", { class: `label ${severity}` }, text);
+}
+
+/**
+ * @param {Room} room
+ * @param {MatrixEvent} event
+ */
+function confirmRedaction(room, event) {
+  showConfirmation({
+    question: getText("confirmRemove", { user: event.sender, room: getRoomTitle(room) }),
+    label: "remove",
+    action: () => redactEvent(room, event.event_id),
+  });
+}

@@ -1,0 +1,119 @@
+/** @import { Room } from "../model/room.js" */
+/** @import { TextKey } from "../text/translate.js" */
+/** @import { Confirmation } from "./dialog.js" */
+import { changeMembership, setModerator, setSealed } from "../model/actions.js";
+import { getServerName, POWER_TYPE, SEAL_TYPE } from "../model/events.js";
+import { ownUserId } from "../model/storage.js";
+import { getText } from "../text/translate.js";
+import { Button } from "./controls.js";
+import { showConfirmation } from "./dialog.js";
+import { h } from "./preact.js";
+import { getRoomTitle } from "./room-list.js";
+
+/** @typedef {Omit<Confirmation, "question"> & {questionKey: TextKey}} ModerationAction */
+
+/**
+ * @param {Room} room
+ * @param {string} userId
+ */
+export function renderUserActions(room, userId) {
+  const { state } = room;
+  const membership = state.getMembership(userId);
+  const isOwn = userId === ownUserId;
+  const outranksTarget = state.getPowerLevel(ownUserId) > state.getPowerLevel(userId);
+  const canKick = outranksTarget && state.hasPower(ownUserId, "kick");
+  const canBan = outranksTarget && state.hasPower(ownUserId, "ban");
+  const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
+  const isModerator = state.hasPower(userId, "ban");
+  /** @param {"kick" | "ban" | "unban"} change */
+  const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
+  return renderButtons(room, userId, [
+    canSetPower &&
+      !isModerator &&
+      !isOwn &&
+      membership === "join" && {
+        label: "promote",
+        questionKey: "confirmPromote",
+        action: () => setModerator(room, userId, true),
+      },
+    canSetPower &&
+      isModerator && {
+        label: "demote",
+        questionKey: "confirmDemote",
+        warning: isOwn && state.isLastModerator() ? getText("lastModerator") : undefined,
+        action: () => setModerator(room, userId, false),
+      },
+    canKick &&
+      membership === "invite" && {
+        label: "withdrawInvite",
+        questionKey: "confirmWithdraw",
+        action: createAction("kick"),
+      },
+    canKick &&
+      membership === "join" && {
+        label: "kick",
+        questionKey: "confirmKick",
+        asksReason: true,
+        action: createAction("kick"),
+      },
+    canBan &&
+      membership !== "ban" && {
+        label: "ban",
+        questionKey: "confirmBan",
+        asksReason: true,
+        action: createAction("ban"),
+      },
+    canBan && membership === "ban" && { label: "unban", questionKey: "confirmUnban", action: createAction("unban") },
+    ...(canBan ? listSealActions(room, "user", userId) : []),
+  ]);
+}
+
+/**
+ * @param {Room} room
+ * @param {string} name
+ */
+export function renderServerActions(room, name) {
+  const canSeal = room.state.hasPower(ownUserId, "ban") && name !== getServerName(ownUserId);
+  return canSeal && renderButtons(room, name, listSealActions(room, "server", name));
+}
+
+/**
+ * @param {Room} room
+ * @param {"user" | "server"} scope
+ * @param {string} target
+ * @returns {(ModerationAction | false)[]}
+ */
+function listSealActions(room, scope, target) {
+  if (!room.state.canSendState(SEAL_TYPE)) return [];
+  const kind = room.state.getSealKind(scope, target);
+  return [
+    kind !== "manual" && {
+      label: "seal",
+      questionKey: "confirmSeal",
+      action: () => setSealed(room, scope, target, true),
+    },
+    kind !== "none" && {
+      label: "unseal",
+      questionKey: "confirmUnseal",
+      action: () => setSealed(room, scope, target, false),
+    },
+  ];
+}
+
+/**
+ * Each button opens a dialog that names the target and the room.
+ * @param {Room} room
+ * @param {string} target
+ * @param {(ModerationAction | false)[]} actions
+ */
+function renderButtons(room, target, actions) {
+  return actions.map(
+    (entry) =>
+      entry &&
+      h(Button, {
+        label: entry.label,
+        action: () =>
+          showConfirmation({ ...entry, question: getText(entry.questionKey, { target, room: getRoomTitle(room) }) }),
+      }),
+  );
+}

@@ -1,0 +1,72 @@
+/** @import { Room } from "../model/room.js" */
+import { store } from "../model/store.js";
+import { formatDuration, formatTime, getText } from "../text/translate.js";
+import { Fragment, h } from "./preact.js";
+
+/**
+ * Returns nothing without a connection, because the last status may no longer be true.
+ * @param {Room} room
+ */
+function getCurrentStatus(room) {
+  return store.sync.failure?.status === 0 ? undefined : room.network.status;
+}
+
+/** @param {{room: Room}} props */
+export function NetworkBanners({ room }) {
+  const status = getCurrentStatus(room);
+  if (!status) return null;
+  const { server_count: count, pending_event_count: pendingCount } = status;
+  const unreachable = status.unreachable.filter((entry) => !entry.invited);
+  const received = room.network.receivedCount;
+  const total = received + pendingCount;
+  return h(
+    Fragment,
+    null,
+    status.recovering && h("p", { class: "banner error", role: "status" }, getText("recovering")),
+    unreachable.length > 0 &&
+      h(
+        "p",
+        { id: "unreachable-summary", class: "banner warning", role: "status" },
+        getText(unreachable.length > 1 ? "unreachableFirstSince" : "unreachableSince", {
+          unreachable: unreachable.length,
+          count,
+          time: formatTime(Math.min(...unreachable.map((entry) => entry.since_ts))),
+        }),
+      ),
+    pendingCount > 0 &&
+      h(
+        "label",
+        { id: "catch-up", class: "banner" },
+        getText("catchingUp", { received, total }),
+        h("progress", { value: received, max: total }),
+      ),
+  );
+}
+
+/** @param {{room: Room}} props */
+export function NetworkPanel({ room }) {
+  const status = getCurrentStatus(room);
+  if (!status) return h("p", { class: "scrolling detail" }, getText(store.sync.failure ? "noConnection" : "loading"));
+  return h(
+    "section",
+    { class: "scrolling" },
+    h("h3", null, getText("serverCount", { count: status.server_count })),
+    h("p", { class: "detail" }, getText(status.unreachable.length > 0 ? "unreachableHint" : "noneUnreachable")),
+    h(
+      "ul",
+      { id: "unreachable-list", class: "rows" },
+      status.unreachable.map(({ server, since_ts: since }) =>
+        h(
+          "li",
+          { key: server },
+          h("div", null, h("bdi", null, server)),
+          h(
+            "span",
+            { class: "detail" },
+            getText("sinceTime", { time: formatTime(since), duration: formatDuration(status.server_ts - since) }),
+          ),
+        ),
+      ),
+    ),
+  );
+}

@@ -1,0 +1,138 @@
+/** @import { Room } from "../model/room.js" */
+/** @import { TextKey } from "../text/translate.js" */
+import { changeMembership, leaveRoom, openDirectRoom, parseUserId } from "../model/actions.js";
+import { getServerName } from "../model/events.js";
+import { ownUserId } from "../model/storage.js";
+import { store } from "../model/store.js";
+import { getText } from "../text/translate.js";
+import { Button, Field, Form, UserName } from "./controls.js";
+import { showConfirmation } from "./dialog.js";
+import { renderServerActions, renderUserActions } from "./moderation.js";
+import { h, useState } from "./preact.js";
+import { UserField } from "./room-forms.js";
+import { getRoomTitle } from "./room-list.js";
+
+const MAX_ROWS = 100;
+const SEAL_LABELS = /** @type {const} */ ({ none: false, automatic: "labelAutoSealed", manual: "labelSealed" });
+/** @type {Record<string, TextKey | undefined>} by the state of an undelivered invite */
+const INVITE_LABELS = {
+  sending: "inviteSending",
+  inbox_full: "inviteSending",
+  unreachable: "inviteUnreachable",
+  unknown_server: "inviteUnknownServer",
+  unknown_user: "inviteUnknownUser",
+  dropped: "inviteDropped",
+};
+
+/**
+ * Lists a room's people and servers, with the actions that the user's power permits.
+ * @param {{room: Room}} props
+ */
+export function PeoplePanel({ room }) {
+  const { state } = room;
+  const [searchText, setSearchText] = useState("");
+  // The target of a seal stays listed after it has left, so that the seal can be lifted.
+  const userIds = [...new Set([...state.listUserIds("join", "invite", "ban"), ...state.listSealTargets("user")])];
+  const serverNames = [...new Set([...userIds.map(getServerName), ...state.listSealTargets("server")])];
+  const matchingIds = userIds.filter((userId) =>
+    `${userId} ${state.getDisplayName(userId)}`.toLowerCase().includes(searchText),
+  );
+  const matchingServers = serverNames.filter((name) => name.includes(searchText));
+  /** @param {{currentTarget: HTMLInputElement}} event */
+  const handleSearch = ({ currentTarget }) => setSearchText(currentTarget.value.trim().toLowerCase());
+  return h(
+    "section",
+    { class: "scrolling" },
+    h("p", { id: "room-address", class: "detail" }, getText("roomAddressIs", { address: state.getAlias() || room.id })),
+    state.hasPower(ownUserId, "invite") &&
+      h(
+        Form,
+        { label: "invite", action: ({ user }) => changeMembership(room, "invite", parseUserId(user)) },
+        h(UserField, { label: "invitePerson" }),
+      ),
+    h(Field, { label: "findPerson", name: "search", type: "search", onInput: handleSearch }),
+    store.sync.failure || room.membersTask.hasFailed
+      ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
+      : !room.membersTask.isCurrent() && h("p", { class: "detail" }, getText("loading")),
+    renderList("people-list", "people", matchingIds, (userId) => renderPerson(room, userId)),
+    renderList("server-list", "servers", matchingServers, (name) => renderServer(room, name)),
+    h(Button, { label: "leaveRoom", action: () => confirmLeave(room) }),
+  );
+}
+
+/**
+ * @param {string} id
+ * @param {TextKey} titleKey
+ * @param {string[]} names
+ * @param {(name: string) => import("preact").ComponentChild} renderRow
+ */
+function renderList(id, titleKey, names, renderRow) {
+  const parameters = { title: getText(titleKey), shown: MAX_ROWS, count: names.length };
+  return [
+    h("h3", null, getText(names.length > MAX_ROWS ? "partialListHeading" : "listHeading", parameters)),
+    h("ul", { id, class: "rows" }, names.sort().slice(0, MAX_ROWS).map(renderRow)),
+  ];
+}
+
+/**
+ * @param {Room} room
+ * @param {string} userId
+ */
+function renderPerson(room, userId) {
+  const { state } = room;
+  const membership = state.getMembership(userId);
+  const delivery = room.network.status?.undelivered_invites?.find((invite) => invite.user_id === userId);
+  return h(
+    "li",
+    { key: userId },
+    h(
+      "div",
+      null,
+      h(UserName, { userId, displayName: state.getDisplayName(userId) }),
+      renderLabels([
+        state.hasPower(userId, "ban") && "labelModerator",
+        membership === "invite" && "labelInvited",
+        membership === "invite" && (INVITE_LABELS[delivery?.state ?? ""] ?? false),
+        membership === "ban" && "labelBanned",
+        SEAL_LABELS[state.getSealKind("user", userId)],
+      ]),
+    ),
+    h(
+      "div",
+      { class: "actions" },
+      userId !== ownUserId &&
+        membership === "join" &&
+        h(Button, { label: "messageDirectly", action: () => openDirectRoom(userId) }),
+      renderUserActions(room, userId),
+    ),
+  );
+}
+
+/**
+ * @param {Room} room
+ * @param {string} name
+ */
+function renderServer(room, name) {
+  return h(
+    "li",
+    { key: name },
+    h("div", null, h("bdi", null, name), renderLabels([SEAL_LABELS[room.state.getSealKind("server", name)]])),
+    h("div", { class: "actions" }, renderServerActions(room, name)),
+  );
+}
+
+/** @param {(TextKey | false)[]} keys */
+function renderLabels(keys) {
+  return h("p", { class: "detail" }, keys.flatMap((key) => (key ? getText(key) : [])).join(getText("listSeparator")));
+}
+
+/** @param {Room} room */
+async function confirmLeave(room) {
+  if (!room.membersTask.isCurrent()) await room.loadMembers();
+  showConfirmation({
+    question: getText("confirmLeave", { room: getRoomTitle(room) }),
+    warning: room.state.isLastModerator() ? getText("lastModerator") : undefined,
+    label: "leaveRoom",
+    action: () => leaveRoom(room),
+  });
+}

@@ -1,0 +1,122 @@
+/** @import { PublicRoom } from "../model/directory.js" */
+/** @import { TextKey } from "../text/translate.js" */
+import { createRoom, listKnownUserIds, openDirectRoom, parseUserId, startJoin } from "../model/actions.js";
+import { DirectorySearch } from "../model/directory.js";
+import { store } from "../model/store.js";
+import { getText } from "../text/translate.js";
+import { Button, Field, Form } from "./controls.js";
+import { Fragment, h, useState } from "./preact.js";
+import { renderJoinState } from "./room-list.js";
+
+const MAX_SUGGESTIONS = 20;
+
+export function CreateRoomForm() {
+  return h(
+    Form,
+    { label: "create", action: ({ name, alias }) => createRoom(name, alias) },
+    h(Field, { label: "roomName", name: "name", autocapitalize: "sentences", required: true }),
+    h(Field, { label: "publicAddress", name: "alias" }),
+  );
+}
+
+export function DirectMessageForm() {
+  return h(
+    Form,
+    { label: "startChat", action: ({ user }) => openDirectRoom(parseUserId(user)) },
+    h(UserField, { label: "person" }),
+  );
+}
+
+/**
+ * An input named "user" that suggests the members of the user's rooms.
+ * @param {{label: TextKey}} props
+ */
+export function UserField({ label }) {
+  const [suggestions, setSuggestions] = useState(/** @type {string[]} */ ([]));
+  /** @param {{currentTarget: HTMLInputElement}} event */
+  const handleInput = ({ currentTarget }) => {
+    const text = currentTarget.value.trim().toLowerCase();
+    setSuggestions(
+      listKnownUserIds()
+        .filter((userId) => userId.includes(text))
+        .slice(0, MAX_SUGGESTIONS),
+    );
+  };
+  const list = `${label}-suggestions`;
+  return h(
+    Fragment,
+    null,
+    h(Field, {
+      label,
+      name: "user",
+      placeholder: "@name:server",
+      dir: "ltr",
+      required: true,
+      list,
+      onInput: handleInput,
+    }),
+    h(
+      "datalist",
+      { id: list },
+      suggestions.map((value) => h("option", { value })),
+    ),
+  );
+}
+
+export function RoomFinder() {
+  const [search, setSearch] = useState(/** @type {DirectorySearch | undefined} */ (undefined));
+  /** @param {Record<string, string>} fields */
+  const startSearch = ({ term }) => {
+    const newSearch = new DirectorySearch();
+    setSearch(newSearch);
+    return newSearch.startSearch(term);
+  };
+  return h(
+    "div",
+    { class: "stack" },
+    h(
+      Form,
+      { label: "join", action: ({ address }) => startJoin(address), keepsValues: true },
+      h(Field, { label: "roomAddress", name: "address", placeholder: "#name:server", dir: "ltr", required: true }),
+    ),
+    h(
+      Form,
+      { label: "search", action: startSearch, keepsValues: true },
+      h(Field, { label: "findRoom", name: "term", type: "search" }),
+    ),
+    search && renderSearch(search),
+  );
+}
+
+/** @param {DirectorySearch} search */
+function renderSearch(search) {
+  const { roomsById, failedServerNames, remainingQueries, isRunning } = search;
+  return [
+    h("ul", { id: "directory", class: "rows" }, [...roomsById.values()].map(renderPublicRoom)),
+    !isRunning && roomsById.size === 0 && h("p", { class: "detail" }, getText("noRoomFound")),
+    failedServerNames.length > 0 &&
+      h("p", { class: "detail" }, getText("serversDidNotAnswer", { servers: failedServerNames.join(", ") })),
+    remainingQueries.length > 0 && h(Button, { label: "searchMore", action: () => search.continueSearch() }),
+  ];
+}
+
+/** @param {PublicRoom} room */
+function renderPublicRoom({ room_id: roomId, name, canonical_alias: alias, serverName, num_joined_members: count }) {
+  const title = name ?? alias ?? roomId;
+  const join = store.joins.entriesByAddress.get(roomId);
+  const button =
+    store.rooms.get(roomId)?.section === "join"
+      ? h(Button, { label: "open", action: () => store.selectRoom(roomId) })
+      : h(Button, { label: "join", action: () => startJoin(roomId, title, serverName) });
+  return h(
+    "li",
+    { key: roomId },
+    h(
+      "div",
+      null,
+      h("bdi", null, title),
+      h("p", { class: "detail" }, getText("directoryEntry", { server: serverName, count })),
+    ),
+    join ? renderJoinState(join) : button,
+  );
+}

@@ -1,0 +1,74 @@
+/** @import { PendingJoin } from "../model/joins.js" */
+/** @import { Room } from "../model/room.js" */
+import { acceptInvite, leaveRoom } from "../model/actions.js";
+import { toText } from "../model/events.js";
+import { store } from "../model/store.js";
+import { formatDuration, formatNumber, getText } from "../text/translate.js";
+import { Button, ErrorText } from "./controls.js";
+import { h } from "./preact.js";
+
+/** @param {Room} room */
+export function getRoomTitle(room) {
+  return room.getName() || getText("unnamedRoom");
+}
+
+export function RoomList() {
+  const rooms = [...store.rooms.values()]
+    .map((room) => ({ room, title: getRoomTitle(room) }))
+    .sort((a, b) => a.title.localeCompare(b.title));
+  return h(
+    "ul",
+    { id: "room-list" },
+    rooms.filter(({ room }) => room.section === "invite").map(renderInvite),
+    rooms.filter(({ room }) => room.section !== "invite").map(renderRoom),
+    [...store.joins.entriesByAddress.values()]
+      .filter((join) => store.rooms.get(join.address)?.section !== "invite")
+      .map((join) =>
+        h("li", { key: `join ${join.address}`, class: "card" }, h("bdi", null, join.name), renderJoinState(join)),
+      ),
+    rooms.length === 0 && h("li", { class: "detail empty" }, getText(store.hasSynced ? "noRooms" : "loading")),
+  );
+}
+
+/** @param {{room: Room, title: string}} entry */
+function renderRoom({ room, title }) {
+  const isOpen = room === store.getOpenRoom();
+  const hasRefusal = store.outbox.messages.some((message) => message.roomId === room.id && message.isRefused);
+  return h(
+    "li",
+    { key: room.id },
+    h(
+      "button",
+      { type: "button", class: "room", "aria-current": isOpen, onClick: () => store.selectRoom(room.id) },
+      h("bdi", null, title),
+      hasRefusal && h("span", { class: "label error" }, getText("notSent")),
+      room.section === "leave"
+        ? h("span", { class: "label warning" }, getText("notMember"))
+        : room.unread.count > 0 && h("span", { class: "count" }, formatNumber(room.unread.count)),
+    ),
+  );
+}
+
+/** @param {{room: Room, title: string}} entry */
+function renderInvite({ room, title }) {
+  const join = store.joins.entriesByAddress.get(room.id);
+  return h(
+    "li",
+    { key: room.id, class: "card warning" },
+    h("bdi", null, title),
+    h("p", { class: "detail" }, getText("inviteFrom", { user: toText(room.getOwnMemberEvent()?.sender) })),
+    join && renderJoinState(join),
+    !join && h(Button, { label: "accept", class: "primary", action: () => acceptInvite(room) }),
+    !join && h(Button, { label: "decline", action: () => leaveRoom(room) }),
+  );
+}
+
+/** @param {PendingJoin} join */
+export function renderJoinState({ address, startMillis, failure }) {
+  return failure
+    ? [h(ErrorText, { error: failure }), h(Button, { label: "close", action: () => store.joins.removeEntry(address) })]
+    : [
+        h("p", { class: "detail" }, getText("joining", { duration: formatDuration(Date.now() - startMillis) })),
+        h("progress", null),
+      ];
+}

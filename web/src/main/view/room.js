@@ -1,0 +1,80 @@
+/** @import { Room } from "../model/room.js" */
+import { forgetRoom } from "../model/actions.js";
+import { toText } from "../model/events.js";
+import { ownUserId } from "../model/storage.js";
+import { store } from "../model/store.js";
+import { getText } from "../text/translate.js";
+import { Composer } from "./composer.js";
+import { Button } from "./controls.js";
+import { LatePanel } from "./late.js";
+import { NetworkBanners, NetworkPanel } from "./network.js";
+import { PeoplePanel } from "./people.js";
+import { Fragment, h } from "./preact.js";
+import { getRoomTitle } from "./room-list.js";
+import { TimelineView } from "./timeline.js";
+
+/** The tabs of a room. Each name is also the key of the tab's text. */
+const PANELS = /** @type {const} */ ([
+  { name: "chat", component: ChatPanel },
+  { name: "network", component: NetworkPanel },
+  { name: "late", component: LatePanel },
+  { name: "people", component: PeoplePanel },
+]);
+
+/** @param {{room: Room}} props */
+export function RoomView({ room }) {
+  const isJoined = room.section === "join";
+  const panel = PANELS.find(({ name }) => isJoined && name === store.panel) ?? PANELS[0];
+  return h(
+    "main",
+    { id: "room" },
+    h(
+      "header",
+      null,
+      h(
+        "button",
+        { id: "close-room", type: "button", "aria-label": getText("allRooms"), onClick: () => store.selectRoom("") },
+        "‹",
+      ),
+      h(
+        "div",
+        null,
+        h("h2", { id: "room-name", dir: "auto" }, getRoomTitle(room)),
+        h("p", { id: "room-topic", class: "detail", dir: "auto" }, toText(room.state.getContent("m.room.topic").topic)),
+      ),
+    ),
+    isJoined &&
+      h(
+        "div",
+        { id: "tabs" },
+        PANELS.map(({ name }) =>
+          h(
+            "button",
+            { type: "button", "aria-current": name === panel.name, onClick: () => store.selectPanel(name) },
+            getText(name),
+          ),
+        ),
+      ),
+    isJoined && h(NetworkBanners, { room }),
+    h(panel.component, { room }),
+  );
+}
+
+/** @param {{room: Room}} props */
+function ChatPanel({ room }) {
+  return h(Fragment, null, h(TimelineView, { room }), h(room.section === "join" ? Composer : RemovalNotice, { room }));
+}
+
+/** @param {{room: Room}} props */
+function RemovalNotice({ room }) {
+  const { sender = ownUserId, content = {} } = room.getOwnMemberEvent() ?? {};
+  const reason = toText(content.reason);
+  const causeKey = content.membership === "ban" ? "youWereBanned" : "youWereKicked";
+  return h(
+    "div",
+    { id: "removal", class: "banner error stack", role: "alert" },
+    h("p", null, getText(sender === ownUserId ? "youLeft" : causeKey, { user: sender, room: getRoomTitle(room) })),
+    reason && h("p", null, getText("reasonGiven", { reason })),
+    h(Button, { label: "forgetRoom", action: () => forgetRoom(room) }),
+  );
+}

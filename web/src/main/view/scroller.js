@@ -1,0 +1,101 @@
+/** @import { Timeline } from "../model/timeline.js" */
+import { notifyChange } from "../model/changes.js";
+import { Component, createRef, h } from "./preact.js";
+
+/** Absorbs the rounding of scroll positions on zoomed screens. */
+const END_TOLERANCE_PIXELS = 2;
+const MIN_VISIBLE_PIXELS = 40;
+
+/**
+ * Keeps the scroll position and `timeline.anchor` equal, so that the rows on the screen stay in place when others are
+ * added or dropped. It also sets `timeline.visibleIds`. Rows have the attribute `data-event-id`.
+ * @extends {Component<{timeline: Timeline}>}
+ */
+export class Scroller extends Component {
+  #reference = createRef();
+  #resizeObserver = new ResizeObserver(notifyChange);
+  /** @type {Timeline["anchor"] | undefined} the anchor to which #knownScrollTop corresponds */
+  #knownAnchor;
+  #knownScrollTop = 0;
+
+  componentDidMount() {
+    this.#resizeObserver.observe(this.#getElement());
+    this.componentDidUpdate();
+  }
+
+  componentWillUnmount() {
+    this.#resizeObserver.disconnect();
+    this.props.timeline.visibleIds = [];
+  }
+
+  /** A scroll event is dispatched a frame late, so a render must not rely on it. */
+  getSnapshotBeforeUpdate() {
+    this.#readAnchor();
+  }
+
+  componentDidUpdate() {
+    this.#applyAnchor();
+    const { timeline } = this.props;
+    const visibleIds = this.#listVisibleRows().map((row) => row.eventId);
+    if (visibleIds[0] !== timeline.visibleIds[0]) notifyChange();
+    timeline.visibleIds = visibleIds;
+  }
+
+  render() {
+    return h(
+      "div",
+      { id: "timeline-scroller", ref: this.#reference, tabIndex: 0, onScroll: notifyChange },
+      this.props.children,
+    );
+  }
+
+  /** Takes over a scroll by the user, unless a jump has replaced the anchor. */
+  #readAnchor() {
+    const { timeline } = this.props;
+    const { scrollTop, scrollHeight, clientHeight } = this.#getElement();
+    if (scrollTop === this.#knownScrollTop || timeline.anchor !== this.#knownAnchor) return;
+    const isAtEnd = scrollHeight - clientHeight - scrollTop <= END_TOLERANCE_PIXELS && !timeline.edges.f;
+    timeline.anchor = isAtEnd
+      ? null
+      : (this.#listVisibleRows()[0] ?? this.#measureRows().at(-1) ?? { eventId: "", offsetPixels: 0 });
+  }
+
+  #applyAnchor() {
+    const { timeline } = this.props;
+    const { anchor } = timeline;
+    const element = this.#getElement();
+    const getEndDistance = () => element.scrollHeight - element.clientHeight - element.scrollTop;
+    const row = anchor && this.#measureRows().find(({ eventId }) => eventId === anchor.eventId);
+    const distance = anchor ? (row ?? anchor).offsetPixels - anchor.offsetPixels : getEndDistance();
+    // An assignment stops a momentum scroll, even if it changes nothing.
+    if (Math.abs(distance) >= 1) element.scrollTop += distance;
+    if (anchor && !timeline.edges.f && getEndDistance() <= END_TOLERANCE_PIXELS) {
+      timeline.anchor = null;
+      notifyChange();
+    }
+    this.#knownAnchor = timeline.anchor;
+    this.#knownScrollTop = element.scrollTop;
+  }
+
+  #listVisibleRows() {
+    const { clientHeight } = this.#getElement();
+    return this.#measureRows().filter(({ offsetPixels, height }) => {
+      const visibleHeight = Math.min(clientHeight, offsetPixels + height) - Math.max(0, offsetPixels);
+      return visibleHeight >= Math.min(height - 1, MIN_VISIBLE_PIXELS);
+    });
+  }
+
+  #measureRows() {
+    const element = this.#getElement();
+    const viewportTop = element.getBoundingClientRect().top;
+    return [...element.querySelectorAll("[data-event-id]")].map((row) => {
+      const { top, height } = row.getBoundingClientRect();
+      return { eventId: row.getAttribute("data-event-id") ?? "", offsetPixels: top - viewportTop, height };
+    });
+  }
+
+  /** @returns {HTMLElement} */
+  #getElement() {
+    return this.#reference.current;
+  }
+}

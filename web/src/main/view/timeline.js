@@ -1,0 +1,90 @@
+/** @import { MatrixEvent } from "../model/events.js" */
+/** @import { Room } from "../model/room.js" */
+import { isMessage } from "../model/events.js";
+import { ownUserId } from "../model/storage.js";
+import { store } from "../model/store.js";
+import { getText } from "../text/translate.js";
+import { Button } from "./controls.js";
+import { renderMessage, renderOutgoingMessage } from "./message.js";
+import { Notice } from "./notice.js";
+import { h } from "./preact.js";
+import { Scroller } from "./scroller.js";
+
+/** @param {{room: Room}} props */
+export function TimelineView({ room }) {
+  const { timeline } = room;
+  const edgeKey = store.sync.failure ? "moreNeedsConnection" : "loading";
+  return h(
+    "section",
+    { id: "chat-panel" },
+    h(
+      Scroller,
+      { timeline },
+      h("p", { class: "edge detail" }, getText(timeline.edges.b ? edgeKey : "startOfHistory")),
+      h("ol", { id: "timeline", "aria-live": timeline.anchor ? "off" : "polite" }, [
+        ...timeline.events.flatMap((event) => renderRows(room, event)),
+        ...store.outbox.listMessages(room).map((message) => renderOutgoingMessage(room, message)),
+      ]),
+      timeline.edges.f && h("p", { class: "edge detail" }, getText(edgeKey)),
+    ),
+    renderCues(room),
+  );
+}
+
+/**
+ * @param {Room} room
+ * @param {MatrixEvent} event
+ * @returns {import("preact").ComponentChild[]}
+ */
+function renderRows(room, event) {
+  if (!isMessage(event)) return [h(Notice, { key: event.event_id, event })];
+  const delivery = event.sender === ownUserId && {
+    ...room.network.getHolders(event),
+    serverCount: room.network.status?.server_count,
+  };
+  const row = renderMessage(room, event, { arrivalTime: room.late.arrivalTimesById.get(event.event_id), ...delivery });
+  if (event.event_id !== room.unread.dividerId) return [row];
+  return [h("li", { key: "divider", class: "divider" }, getText("newMessages")), row];
+}
+
+/**
+ * Points to the first unread message that is out of sight, and to the newest message.
+ * @param {Room} room
+ */
+function renderCues({ timeline, unread, section }) {
+  const target = section === "join" ? unread.findFirstUnseen() : undefined;
+  const count = section === "join" ? unread.countUnseen() : 0;
+  const isAbove = target !== undefined && timeline.isAboveViewport(target);
+  /**
+   * @param {string} eventId
+   * @param {string} text
+   */
+  const renderJump = (eventId, text) =>
+    h(
+      "button",
+      {
+        type: "button",
+        class: "primary",
+        "aria-busy": timeline.jumpTarget === eventId,
+        onClick: () => timeline.jumpToEvent(eventId),
+      },
+      text,
+    );
+  const unreadText = getText("unreadMessages", { count });
+  return [
+    isAbove &&
+      h(
+        "div",
+        { id: "cue-above", class: "cue" },
+        renderJump(target.event_id, `↑ ${unreadText}`),
+        h(Button, { label: "markRead", action: () => unread.markAllRead() }),
+      ),
+    timeline.anchor &&
+      h(
+        "div",
+        { id: "cue-below", class: "cue" },
+        target && !isAbove && renderJump(target.event_id, `↓ ${unreadText}`),
+        renderJump("", getText("jumpToNewest")),
+      ),
+  ];
+}

@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ARABIC } from "../src/main/text/ar.js";
+import { ENGLISH } from "../src/main/text/en.js";
+import { FRENCH } from "../src/main/text/fr.js";
+import { clickButton, PASSWORD, PHONE, saveScreenshot, submitLogin } from "./fixture.js";
+import { Pages, selectRoom } from "./pages.js";
+
+const pages = new Pages(1);
+
+test("Enter registers, saving keeps the name, and a new password works", async () => {
+  const page = await pages.openPage(pages.cluster.servers[0].client_url);
+  await submitLogin(page, "Amina", PASSWORD);
+  await page.getByText("The user name or the password is wrong.").waitFor();
+  await saveScreenshot(page, "login");
+  await clickButton(page, "I need an account");
+  await submitLogin(page, "Amina", PASSWORD);
+  await page.getByText("You are in no room yet.").waitFor();
+  const user = await pages.cluster.logInUser(0, "amina");
+  await user.callApi("PUT", `/profile/${user.id}/displayname`, { displayname: "Amina D." });
+
+  await page.getByText("Account", { exact: true }).click();
+  await clickButton(page, "Save");
+  await page.getByText("Saved").waitFor();
+  assert.equal((await user.callApi("GET", `/profile/${user.id}`)).displayname, "Amina D.");
+  await page.getByLabel("Current password").fill(PASSWORD);
+  await page.getByLabel("New password").fill("battery staple");
+  await clickButton(page, "Change password");
+  await page.getByText("Your password is changed").waitFor();
+  await clickButton(page, "Log out");
+  await submitLogin(page, "amina", "battery staple");
+  await page.getByText("Create a room").waitFor();
+});
+
+test("a logout without a connection removes the login and the history from every tab", async () => {
+  const [user] = await pages.registerUsers(0);
+  await user.sendText(await user.createRoom("Private"), "confidential");
+  const page = await pages.openRoom(user, "Private");
+  await page.locator("#draft").fill("unfinished");
+  await page.reload();
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(page.link.url);
+  page.link.setUp(false);
+  await secondTab.getByText("Account", { exact: true }).click();
+  await clickButton(secondTab, "Log out");
+  await secondTab.getByText("This device has forgotten your login").waitFor();
+  await page.getByLabel("User name").waitFor();
+  await page.goto("about:blank");
+  assert.deepEqual(await secondTab.evaluate(() => Object.keys(localStorage)), []);
+});
+
+test("the page follows the browser's language, and Arabic runs from right to left", async () => {
+  const [user] = await pages.registerUsers(0);
+  await user.sendText(
+    await user.createRoom("توزيع المياه"),
+    "نحتاج إلى 200 لتر من الماء في المخيم الشمالي اليوم، شكرا!",
+  );
+  const page = await pages.openPage(user.serverUrl, { ...PHONE, locale: "fr-SN" });
+  await page.getByLabel("Nom d’utilisateur").fill(user.id);
+  await page.getByLabel("Mot de passe").fill(PASSWORD);
+  await clickButton(page, "Se connecter");
+  await page.getByText("Créer un salon").waitFor();
+  await selectRoom(page, "توزيع");
+  assert.equal(await page.locator(".text").evaluate((element) => getComputedStyle(element).direction), "rtl");
+  await saveScreenshot(page, "french");
+  await clickButton(page, "Tous les salons");
+  await clickButton(page, "العربية");
+  await page.reload();
+  await selectRoom(page, "توزيع");
+  await saveScreenshot(page, "arabic");
+  const sendButton = await page.getByRole("button", { name: ARABIC.send }).boundingBox();
+  assert.ok(sendButton.x < (await page.locator("#draft").boundingBox()).x);
+});
+
+test("each translation has the parameters of its English text", () => {
+  const listParameters = (entry) => ((entry.other ?? entry).match(/\{\w+\}/g) ?? []).sort();
+  for (const [key, entry] of Object.entries(ENGLISH)) {
+    for (const table of [FRENCH, ARABIC]) assert.deepEqual(listParameters(table[key]), listParameters(entry), key);
+  }
+});

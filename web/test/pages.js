@@ -1,0 +1,124 @@
+import assert from "node:assert/strict";
+import { after, afterEach, before } from "node:test";
+import {
+  Cluster,
+  clickButton,
+  launchBrowser,
+  PASSWORD,
+  PHONE,
+  submitLogin,
+  TIMEOUT_MILLIS,
+  waitUntil,
+} from "./fixture.js";
+import { Link } from "./link.js";
+
+/** A cluster and a browser for the tests of one file. Each test fails on a script error or a violation of the policy. */
+export class Pages {
+  problems = [];
+  #links = [];
+  #userCount = 0;
+
+  constructor(serverCount) {
+    before(async () => {
+      this.cluster = new Cluster(serverCount);
+      this.browser = await launchBrowser();
+    });
+    afterEach(async () => {
+      for (const context of this.browser.contexts()) await context.close();
+      for (const link of this.#links.splice(0)) link.closeLink();
+      assert.deepEqual(this.problems.splice(0), []);
+    });
+    after(async () => {
+      await this.browser?.close();
+      this.cluster?.removeCluster();
+    });
+  }
+
+  /** Returns one new user on each of the given servers. */
+  registerUsers(...serverIndexes) {
+    return Promise.all(serverIndexes.map((index) => this.cluster.registerUser(index, `user${++this.#userCount}`)));
+  }
+
+  /** Opens the client over a link of 1 Mbit/s, which the returned page has as its property `link`. */
+  async openPage(serverUrl, device = PHONE) {
+    const link = await new Link().openLink(serverUrl);
+    this.#links.push(link);
+    const context = await this.browser.newContext(device);
+    context.setDefaultTimeout(TIMEOUT_MILLIS);
+    context.on("weberror", (error) => this.problems.push(error.error().stack));
+    context.on(
+      "console",
+      (message) => message.text().includes("Content Security Policy") && this.problems.push(message.text()),
+    );
+    context.on(
+      "request",
+      (request) => request.url().startsWith(link.url) || this.problems.push(`request to ${request.url()}`),
+    );
+    const page = Object.assign(await context.newPage(), { link });
+    await page.goto(link.url);
+    return page;
+  }
+
+  async logInUser(user, device = PHONE) {
+    const page = await this.openPage(user.serverUrl, device);
+    await submitLogin(page, user.id, PASSWORD);
+    await page.locator("nav").waitFor();
+    return page;
+  }
+
+  async openRoom(user, name, device = PHONE) {
+    const page = await this.logInUser(user, device);
+    await selectRoom(page, name);
+    return page;
+  }
+}
+
+export async function selectRoom(page, name) {
+  if (await page.locator("#close-room").isVisible()) await page.locator("#close-room").click();
+  await page.locator("#room-list .room", { hasText: name }).click();
+  await page.locator("#timeline li").first().waitFor();
+}
+
+export async function sendText(page, text) {
+  await page.locator("#draft").fill(text);
+  await clickButton(page, "Send");
+}
+
+export function findMessage(page, text) {
+  return page.locator("#timeline .message", { hasText: text });
+}
+
+export function findPerson(page, user) {
+  return page.locator("#people-list li", { hasText: user.id });
+}
+
+/** Clicks the button `name` in `scope`, and then the one of that name in its dialog. Returns the dialog's text. */
+export async function confirmAction(scope, name, reason) {
+  await clickButton(scope, name);
+  const dialog = scope.page().getByRole("dialog");
+  const text = await dialog.innerText();
+  if (reason) await dialog.getByLabel("Reason").fill(reason);
+  await clickButton(dialog, name);
+  await dialog.waitFor({ state: "detached" });
+  return text;
+}
+
+export function readTexts(page, listSelector = "#timeline") {
+  return page.locator(`${listSelector} .text`).allTextContents();
+}
+
+export function waitUntilOnScreen(page, text) {
+  return waitUntil(`"${text}" is on the screen`, async () => {
+    const row = await findMessage(page, text).boundingBox();
+    const viewport = await page.locator("#timeline-scroller").boundingBox();
+    return row?.y >= viewport.y && row.y + row.height <= viewport.y + viewport.height;
+  });
+}
+
+/** `expectedText` is empty for no badge. */
+export function waitForBadge(page, expectedText) {
+  return waitUntil(
+    `the unread badge is "${expectedText}"`,
+    async () => (await page.locator("#room-list .count").allTextContents()).join() === expectedText,
+  );
+}

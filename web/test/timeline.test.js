@@ -1,0 +1,149 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { clickButton, saveScreenshot, waitUntil } from "./fixture.js";
+import { findMessage, Pages, readTexts, selectRoom, waitForBadge, waitUntilOnScreen } from "./pages.js";
+
+const LATE_DELAY_MILLIS = 10_000;
+const MAX_ROWS = 200;
+const pages = new Pages(2);
+
+/** Asserts that the timeline is bounded and holds consecutive numbers, and returns them. */
+async function readNumbers(page) {
+  const numbers = (await readTexts(page)).map((text) => Number.parseInt(text.split(" ")[1], 10));
+  assert.ok(numbers.length <= MAX_ROWS);
+  assert.deepEqual(
+    numbers,
+    numbers.map((_, index) => numbers[0] + index),
+  );
+  return numbers;
+}
+
+function scrollBy(page, pixels) {
+  return page.locator("#timeline-scroller").evaluate((element, top) => element.scrollBy({ top }), pixels);
+}
+
+function scrollToNumber(page, number, stepPixels) {
+  return waitUntil(`message ${number} is loaded`, async () => {
+    await scrollBy(page, stepPixels);
+    return (await readNumbers(page)).includes(number);
+  });
+}
+
+async function assertPosition(row, expectedY) {
+  const { y } = await row.boundingBox();
+  assert.ok(Math.abs(y - expectedY) <= 2, `the row moved from ${expectedY} to ${y}`);
+}
+
+test("after a lost connection the timeline is in order, ends at the newest message and pages both ways", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Numbers", writer);
+  const page = await pages.openRoom(reader, "Numbers");
+  page.link.setUp(false);
+  await writer.sendNumbered(roomId, "message", 1338);
+  page.link.setUp(true);
+  await waitUntilOnScreen(page, "message 1338.");
+  await page.getByText("↑ 1,338 unread messages").waitFor();
+  assert.equal((await readNumbers(page)).at(-1), 1338);
+  await saveScreenshot(page, "unread-above");
+
+  await page.getByText("1,338 unread messages").click();
+  await waitUntilOnScreen(page, "message 1.");
+  await page.locator(".divider + .message", { hasText: "message 1." }).waitFor();
+  await saveScreenshot(page, "first-unread");
+  await scrollToNumber(page, 300, 2000);
+  await scrollToNumber(page, 1, -2000);
+  await waitForBadge(page, "1,338");
+  await clickButton(page, "Newest");
+  await waitUntilOnScreen(page, "message 1338.");
+  await waitForBadge(page, "");
+});
+
+test("messages below the viewport stay unread, and the scroll position and the draft survive", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Position", writer);
+  await reader.createRoom("Other");
+  await reader.sendNumbered(roomId, "old", 30);
+  const page = await pages.openRoom(reader, "Position");
+  await waitUntilOnScreen(page, "old 30.");
+  await page.locator("#draft").fill("unfinished");
+  await scrollBy(page, -6);
+  const row = findMessage(page, "old 28.");
+  const { y } = await row.boundingBox();
+  await writer.sendNumbered(roomId, "new", 3);
+  await page.getByText("↓ 3 unread messages").waitFor();
+  await waitForBadge(page, "3");
+  await saveScreenshot(page, "unread-below");
+
+  await writer.sendNumbered(roomId, "more", 220);
+  await page.getByText("↓ 223 unread messages").waitFor();
+  await assertPosition(row, y);
+  await selectRoom(page, "Other");
+  assert.equal(await page.locator("#draft").inputValue(), "");
+  await selectRoom(page, "Position");
+  await assertPosition(row, y);
+
+  const url = page.url();
+  await page.goto("about:blank");
+  page.link.setUp(false);
+  await page.goto(url);
+  await page.locator("#offline").waitFor();
+  await waitUntilOnScreen(page, "old 28.");
+  assert.equal(await page.locator("#draft").inputValue(), "unfinished");
+  await saveScreenshot(page, "opened-offline");
+  page.link.setUp(true);
+  await page.getByText("↓ 223 unread messages").waitFor();
+  await assertPosition(row, y);
+});
+
+test("after a heal the page points to a late message, and lists and labels 1,200 of them", async () => {
+  const [reader, neighbor, remote] = await pages.registerUsers(0, 0, 1);
+  const singleId = await reader.createRoom("Single", neighbor, remote);
+  const bulkId = await neighbor.createRoom("Bulk", remote);
+  pages.cluster.runCommand("cut", "0", "1");
+  await remote.sendText(singleId, "The bridge is down.");
+  await remote.sendNumbered(bulkId, "report", 1200);
+  const lateDelay = sleep(LATE_DELAY_MILLIS);
+  await neighbor.sendNumbered(singleId, "newer", 60);
+  const page = await pages.openRoom(reader, "Single");
+  await clickButton(page, "Mark read");
+  await waitForBadge(page, "");
+  const bulkPage = await pages.openRoom(neighbor, "Bulk");
+  await clickButton(bulkPage, "Late");
+  await bulkPage.getByText("Nothing has arrived late").waitFor();
+  await lateDelay;
+  pages.cluster.runCommand("heal");
+
+  await waitForBadge(page, "1");
+  await page.getByText("↑ 1 unread message").click();
+  await waitUntilOnScreen(page, "The bridge is down.");
+  await findMessage(page, "bridge")
+    .getByText(/Arrived .* late/)
+    .waitFor();
+  await waitForBadge(page, "");
+
+  await bulkPage.getByText("report 1200.").waitFor();
+  bulkPage.link.setUp(false);
+  await clickButton(bulkPage, "Chat");
+  await clickButton(bulkPage, "Late");
+  await bulkPage.getByText("may be incomplete").waitFor();
+  const listed = await readTexts(bulkPage, "#late-list");
+  bulkPage.link.setUp(true);
+  while (listed.length < 1200) {
+    await clickButton(bulkPage, "Next page");
+    await bulkPage.getByText(`report ${1200 - listed.length}.`).waitFor();
+    listed.push(...(await readTexts(bulkPage, "#late-list")));
+  }
+  assert.deepEqual(
+    listed,
+    Array.from({ length: 1200 }, (_, index) => `report ${1200 - index}.`),
+  );
+  await clickButton(bulkPage, "Chat");
+  await findMessage(bulkPage, "report 1200.")
+    .getByText(/Arrived .* late/)
+    .waitFor();
+  await bulkPage.getByText("1,200 unread messages").click();
+  await findMessage(bulkPage, "report 1.")
+    .getByText(/Arrived .* late/)
+    .waitFor();
+});
