@@ -26,3 +26,11 @@ Readers with a proof now get each pack as soon as it is stored.
 
 The right is checked before each chunk, and a pack in progress ends with *forbidden*. `RemovalDuringCatchUpTest` fails if the proof is skipped. The
 simulator's check now covers packs of several chunks.
+
+## An independent check
+
+The simulator let a removed server be sent the past of any state event, skipped resumed packs, and took its exemption for unprovable removals from the code under test. `RemovalRule` now finds
+removals by adding the log event by event to the announced tips, where production bisects. It computes pasts and signature coverage itself, and shares only state resolution.
+
+I expected failures, and 6,000 seeds had none. To see that the check can fail, I served a removed server the past of the room's last state event, which the former check permitted by definition:
+48 of 300 seeds failed.

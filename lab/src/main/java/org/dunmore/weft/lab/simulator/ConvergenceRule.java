@@ -1,11 +1,11 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.EventSet;
-import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +30,10 @@ final class ConvergenceRule {
                 .toList();
         for (SimulatedServer server : servers) {
             for (Room room : server.getNode().getRooms().getRooms()) {
+                Set<String> memberNames = RemovalRule.findJoinedServers(room.getCurrentState());
                 for (SimulatedServer member : servers) {
                     if (!member.equals(server)
-                            && room.getServers().isJoined(member.getName())
+                            && memberNames.contains(member.getName())
                             && !isSettled(server, room, member)) {
                         return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId())
                                 + "; " + Simulation.describeRoom(member, room.getId());
@@ -48,7 +49,7 @@ final class ConvergenceRule {
             return hasReachedMember(server, room, member);
         }
         // A member behind NAT must dial the servers in its directory, in case it has lost the room or missed a join.
-        if (!server.isJoined(room.getId())
+        if (!isJoined(room, server)
                 || !simulation.getNetwork().canDial(member, server)
                 || !knowsAddress(member, server)) {
             return true;
@@ -56,8 +57,8 @@ final class ConvergenceRule {
         Room memberRoom = member.findRoom(room.getId());
         // One handshake is 80 s of a metered server's idle traffic, so such calls cannot be repeated every minute.
         return memberRoom != null
-                && (!member.isJoined(room.getId())
-                        || memberRoom.getServers().isJoined(server.getName())
+                && (!isJoined(memberRoom, member)
+                        || isJoined(memberRoom, server)
                         || server.isMetered()
                         || member.isMetered()
                         || hasUnprovableRemoval(server, room, member));
@@ -89,7 +90,7 @@ final class ConvergenceRule {
 
     /** A joined server holds the same events as {@code member}. Any other has handed its own to an honest server. */
     private boolean hasReachedMember(SimulatedServer server, Room room, SimulatedServer member) {
-        if (server.isJoined(room.getId())) {
+        if (isJoined(room, server)) {
             return simulation.hasConverged(room.getId(), List.of(server, member))
                     || hasUnprovableRemoval(server, room, member);
         }
@@ -99,29 +100,30 @@ final class ConvergenceRule {
                 .map(Branch::getHeadId)
                 .toList();
         // Members often fetch these events by chance, which would hide a server that does not offer them.
-        return !member.isJoined(room.getId())
+        return !isJoined(member.findRoom(room.getId()), member)
                 || headIds.isEmpty()
                 || (headIds.stream().allMatch(simulation.checker::isReplicated)
                         && headIds.stream().anyMatch(id -> peerChecker.hasReceipt(server, id)));
     }
 
     /**
-     * Returns whether {@code member} holds all of {@code server}'s events and its removal, but not the signatures on that
+     * Returns whether {@code member} holds all of {@code server}'s events and its removal, but not the signatures on any
      * removal's past. It may not send the later events that carry them.
      */
     private static boolean hasUnprovableRemoval(SimulatedServer server, Room room, SimulatedServer member) {
         Room memberRoom = member.findRoom(room.getId());
-        if (memberRoom == null || memberRoom.getServers().isJoined(server.getName())) {
+        if (memberRoom == null || isJoined(memberRoom, server)) {
             return false;
         }
-        int[] tipPositions =
-                room.getTipIds().stream().mapToInt(memberRoom::findPosition).toArray();
-        if (IntStream.of(tipPositions).anyMatch(position -> position < 0)) {
-            return false;
-        }
-        int removalPosition = Removals.findUnknownRemoval(memberRoom, server.getName(), tipPositions);
-        return removalPosition >= 0
-                && !EventSet.computeCausalPast(memberRoom, removalPosition)
-                        .isProvableTo(EventSet.computeCausalPast(memberRoom, tipPositions));
+        RemovalRule rule = new RemovalRule(member, memberRoom, server.getName());
+        BitSet knownEvents = rule.findCausalPast(room.getTipIds());
+        return knownEvents != null
+                && IntStream.concat(rule.findLastEndOfJoin(), rule.findUnknownRemovals(knownEvents))
+                        .noneMatch(position -> !knownEvents.get(position) && rule.isProvable(position, knownEvents));
+    }
+
+    private static boolean isJoined(@Nullable Room room, SimulatedServer server) {
+        return room != null
+                && RemovalRule.findJoinedServers(room.getCurrentState()).contains(server.getName());
     }
 }

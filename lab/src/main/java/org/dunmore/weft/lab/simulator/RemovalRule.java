@@ -1,0 +1,141 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rights of a removed server as docs/protocol.md defines them, by exhaustive search over one server's log. It takes
+ * only stored rows and state resolution from production code, and resolves in its own copy of the state graph.
+ */
+final class RemovalRule {
+    private final SimulatedServer holder;
+    private final Room room;
+    private final String removedServerName;
+    private @Nullable StateGraph stateGraph;
+
+    RemovalRule(SimulatedServer holder, Room room, String removedServerName) {
+        this.holder = holder;
+        this.room = room;
+        this.removedServerName = removedServerName;
+    }
+
+    static Set<String> findJoinedServers(RoomState state) {
+        Set<String> serverNames = new HashSet<>();
+        state.forEach(event -> {
+            if (event.getType().equals(EventTypes.MEMBER) && event.getMembership() == Membership.JOIN) {
+                serverNames.add(getServerName(event.getStateKey()));
+            }
+        });
+        return serverNames;
+    }
+
+    static String getServerName(String userId) {
+        return userId.substring(userId.indexOf(':') + 1);
+    }
+
+    /** Returns the position of the last member event behind the current state that ended a join, if there is one. */
+    IntStream findLastEndOfJoin() {
+        List<StateEvent> members = new ArrayList<>();
+        room.getCurrentState().forEach(members::add);
+        return members.stream()
+                .filter(event -> event.getType().equals(EventTypes.MEMBER)
+                        && getServerName(event.getStateKey()).equals(removedServerName))
+                .flatMap(event -> Stream.iterate(event, Objects::nonNull, this::findReplacedEvent))
+                .filter(event -> getStateBefore(event).getMembership(event.getStateKey()) == Membership.JOIN)
+                .filter(event -> event.getMembership() != Membership.JOIN)
+                .mapToInt(StateEvent::getPosition)
+                .max()
+                .stream();
+    }
+
+    /**
+     * Returns the positions of the events that end the server's membership when the log is added to {@code knownEvents}
+     * in order. There are none unless the server is joined in {@code knownEvents}.
+     */
+    IntStream findUnknownRemovals(BitSet knownEvents) {
+        if (stateGraph == null) {
+            stateGraph = new StateGraph(holder.getProcess().disk, room.getNumber());
+        }
+        int[] frontiers = knownEvents.stream()
+                .map(position -> room.getEvent(position).getFrontierAfter())
+                .distinct()
+                .toArray();
+        int frontier = stateGraph.mergeFrontiers(frontiers, frontiers.length);
+        if (!isJoined(stateGraph.getState(frontier))) {
+            return IntStream.empty();
+        }
+        IntStream.Builder removals = IntStream.builder();
+        boolean wasJoined = true;
+        for (int position = knownEvents.nextClearBit(0);
+                position < room.getLength();
+                position = knownEvents.nextClearBit(position + 1)) {
+            StoredEvent event = room.getEvent(position);
+            frontier = stateGraph.mergeFrontiers(new int[] {frontier, event.getFrontierAfter()}, 2);
+            boolean joined = isJoined(stateGraph.getState(frontier));
+            if (wasJoined && !joined) {
+                removals.add(position);
+            }
+            wasJoined = joined;
+        }
+        return removals.build();
+    }
+
+    /** Returns the positions of {@code tips} and their ancestors, or null if the log lacks one of them. */
+    @Nullable
+    BitSet findCausalPast(List<EventId> tips) {
+        return tips.isEmpty() || tips.stream().anyMatch(tip -> room.findPosition(tip) < 0)
+                ? null
+                : computeCausalPast(tips.stream().mapToInt(room::findPosition));
+    }
+
+    BitSet computeCausalPast(IntStream positions) {
+        BitSet past = new BitSet();
+        positions.forEach(past::set);
+        for (int position = past.length() - 1; position >= 0; position = past.previousSetBit(position - 1)) {
+            IntStream.of(room.getEvent(position).getParentPositions()).forEach(past::set);
+        }
+        return past;
+    }
+
+    /** Returns whether signatures within the past of {@code removalPosition} cover all of it beyond {@code knownEvents}. */
+    boolean isProvable(int removalPosition, BitSet knownEvents) {
+        BitSet missing = computeCausalPast(IntStream.of(removalPosition));
+        missing.andNot(knownEvents);
+        Set<EventId> coveredIds = new HashSet<>();
+        for (int position = missing.length() - 1; position >= 0; position = missing.previousSetBit(position - 1)) {
+            StoredEvent event = room.getEvent(position);
+            if (event.getSignature() == null && !coveredIds.contains(event.getId())) {
+                return false;
+            }
+            coveredIds.add(room.rebuildEvent(event).previous());
+        }
+        return true;
+    }
+
+    private boolean isJoined(RoomState state) {
+        return findJoinedServers(state).contains(removedServerName);
+    }
+
+    private RoomState getStateBefore(StateEvent event) {
+        return room.getState(room.getEvent(event.getPosition()).getFrontierBefore());
+    }
+
+    private @Nullable StateEvent findReplacedEvent(StateEvent event) {
+        return getStateBefore(event).get(EventTypes.MEMBER, event.getStateKey());
+    }
+}
