@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.Revocation;
@@ -20,15 +21,17 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
-import org.dunmore.weft.federation.gateway.DirectOffers;
-import org.dunmore.weft.federation.gateway.HandOvers;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
-import org.dunmore.weft.federation.gateway.MembershipOutbox;
+import org.dunmore.weft.federation.gateway.MemberEventDelivery;
+import org.dunmore.weft.federation.gateway.Offers;
+import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.gateway.OwnEventDelivery;
 import org.dunmore.weft.federation.gateway.RemovalSearch;
 import org.dunmore.weft.federation.gateway.Requests;
 import org.dunmore.weft.federation.peer.Connection;
@@ -49,7 +52,6 @@ import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Query;
-import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
@@ -74,9 +76,9 @@ public final class Node implements Protocol, RoomGateway {
     private final HolderCounter holderCounter;
     private final JoinFetcher joinFetcher;
     private final InviteInbox inviteInbox;
-    private final MembershipOutbox outbox;
-    private final HandOvers handOvers;
-    private final DirectOffers directOffers;
+    private final Outbox outbox;
+    private final MemberEventDelivery memberEvents;
+    private final Offers offers;
     private final RemovalSearch removalSearch;
     private final RoomRecovery recovery;
 
@@ -96,28 +98,29 @@ public final class Node implements Protocol, RoomGateway {
                 new RoomRegistry(store, identity, time::getWallMillis),
                 scheduler);
         peers = new PeerManager(context, new PeerListener());
-        handOvers = new HandOvers(context, peers);
+        outbox = new Outbox(scheduler, peers);
+        OwnEventDelivery ownEvents = new OwnEventDelivery(context, outbox);
         replicator = new Replicator(
                 context,
                 peers,
                 replica -> new TreeDissemination(context, peers, replica),
-                handOvers::startHandOver,
+                ownEvents::startDelivery,
                 roomId -> getRecovery().isReady(roomId));
         recovery = new RoomRecovery(context, new RecoveryNetwork(scheduler, peers, replicator));
         context.rooms()
                 .addAppendListener(
-                        room -> handOvers.handleAppended(requireNonNull(replicator.findReplica(room.getId()))));
+                        room -> ownEvents.handleAppended(requireNonNull(replicator.findReplica(room.getId()))));
         requests = new Requests(scheduler, peers);
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
         joinFetcher = new JoinFetcher(context, peers, replicator);
         inviteInbox = new InviteInbox(context);
-        outbox = new MembershipOutbox(context, peers);
-        directOffers = new DirectOffers(context, peers);
+        memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox);
+        offers = new Offers(context, peers, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
-        replicator.getReplicas().stream().filter(replica -> !replica.isJoined()).forEach(handOvers::startHandOver);
+        replicator.getReplicas().forEach(ownEvents::startDelivery);
     }
 
     public RoomRegistry getRooms() {
@@ -259,6 +262,21 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public boolean isInviteWithdrawn(String userId, RoomId roomId) {
+        return inviteInbox.isInviteWithdrawn(userId, roomId);
+    }
+
+    @Override
+    public void setAccountPredicate(Predicate<String> hasAccount) {
+        inviteInbox.setAccountPredicate(hasAccount);
+    }
+
+    @Override
+    public List<UndeliveredInvite> listUndeliveredInvites(RoomId roomId) {
+        return memberEvents.listUndeliveredInvites(roomId);
+    }
+
+    @Override
     public void addInviteListener(Consumer<String> listener) {
         inviteInbox.addListener(listener);
     }
@@ -275,8 +293,7 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis) {
-        return directOffers.offerEvent(
-                requireNonNull(context.rooms().findRoom(roomId)), position, serverName, timeoutMillis);
+        return offers.offerEvent(requireNonNull(context.rooms().findRoom(roomId)), position, serverName, timeoutMillis);
     }
 
     @Override
@@ -315,7 +332,7 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onConnected(Connection connection) {
             recovery.handleConnected(connection);
-            outbox.handleConnected();
+            outbox.handlePeerChanged(connection.getPeer());
         }
 
         @Override
@@ -327,6 +344,7 @@ public final class Node implements Protocol, RoomGateway {
         public void onPeerChanged(Peer peer) {
             recovery.handlePeerChanged(peer);
             replicator.handlePeerChanged(peer);
+            outbox.handlePeerChanged(peer);
         }
 
         @Override
@@ -349,13 +367,10 @@ public final class Node implements Protocol, RoomGateway {
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
-                case Receipt receipt -> {
-                    outbox.handleReceipt(connection, receipt);
-                    handOvers.handleReceipt(connection, receipt);
-                    directOffers.handleReceipt(connection, receipt);
-                }
+                case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
+                case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {
-                    directOffers.answerOffer(connection, offer);
+                    offers.answerOffer(connection, offer);
                     replicator.handleMessage(connection, offer);
                 }
                 case RecoveryMessage recoveryMessage -> {

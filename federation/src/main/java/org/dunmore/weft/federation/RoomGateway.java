@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -39,7 +40,16 @@ public interface RoomGateway {
     /** Deletes a remote invite, after the user has joined or declined. */
     void deleteInvite(String userId, RoomId roomId);
 
-    /** Registers a callback that receives the user ID whenever {@link #getInvites} changes. */
+    /** Returns whether this server no longer follows the room, and the invite that its copy has for {@code userId} has ended. */
+    boolean isInviteWithdrawn(String userId, RoomId roomId);
+
+    /** Sets the test by which inviting servers are told whether a local user ID has an account. */
+    void setAccountPredicate(Predicate<String> hasAccount);
+
+    /** Returns the pending invites by local users that are not known to have reached their users, the newest first. */
+    List<UndeliveredInvite> listUndeliveredInvites(RoomId roomId);
+
+    /** Registers a callback that receives the user ID whenever {@link #getInvites} or {@link #isInviteWithdrawn} changes. */
     void addInviteListener(Consumer<String> listener);
 
     /** Sends an opaque request of at most 4 KiB to another server. Fails with {@link RemoteFailureException}. */
@@ -91,4 +101,17 @@ public interface RoomGateway {
      * @param strippedState the room's description and, last, the invite itself; the content is not validated
      */
     record RemoteInvite(RoomId roomId, EventId eventId, List<EventBody> strippedState) {}
+
+    /** An invite that was written at the wall-clock time {@code timestamp} and has not reached {@code userId}. */
+    record UndeliveredInvite(String userId, Cause cause, long timestamp) {
+        /** The client API shows these names in lower case, and docs/client-api.md defines them. */
+        public enum Cause {
+            SENDING,
+            UNREACHABLE,
+            UNKNOWN_SERVER,
+            UNKNOWN_USER,
+            INBOX_FULL,
+            DROPPED
+        }
+    }
 }

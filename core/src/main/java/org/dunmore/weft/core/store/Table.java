@@ -55,6 +55,7 @@ public enum Table {
     INBOUND_INVITES(0x42),
     OUTBOX(0x43),
     HANDED_OVER_ROOMS(0x44),
+    WITHDRAWN_INVITES(0x4A),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

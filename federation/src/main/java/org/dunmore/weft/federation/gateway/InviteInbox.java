@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
@@ -18,12 +20,14 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Invite;
-import org.dunmore.weft.federation.wire.Message.Receipt;
+import org.dunmore.weft.federation.wire.Message.InviteReceipt;
+import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,15 +36,21 @@ public final class InviteInbox {
     /** Further invites from that server wait in its outbox. */
     private static final int MAX_BYTES_PER_PEER = 1 << 20;
 
+    /** Invites of users without an account are dropped beyond this, so that they cannot use up the whole limit. */
+    private static final int MAX_UNKNOWN_USER_BYTES_PER_PEER = MAX_BYTES_PER_PEER / 2;
+
     private final NodeContext context;
+    private final WithdrawnInvites withdrawnInvites;
     private final Map<String, Integer> bytesByPeer = new HashMap<>();
     /** Lets the frequent request for a user without invites skip the store. It may have users who no longer have any. */
     private final Set<String> invitedUserIds = new HashSet<>();
 
     private final List<Consumer<String>> listeners = new ArrayList<>();
+    private Predicate<String> hasAccount = _ -> true;
 
     public InviteInbox(NodeContext context) {
         this.context = context;
+        withdrawnInvites = new WithdrawnInvites(context);
         context.store().scanPrefix(Table.INBOUND_INVITES.createKey(), (key, value) -> {
             invitedUserIds.add(new ByteReader(key, 1, key.length).readTrustedString());
             bytesByPeer.merge(getInvitingServer(decodeInvite(value)), value.length, Integer::sum);
@@ -50,6 +60,19 @@ public final class InviteInbox {
 
     public void addListener(Consumer<String> listener) {
         listeners.add(listener);
+    }
+
+    public void setAccountPredicate(Predicate<String> predicate) {
+        hasAccount = predicate;
+    }
+
+    /** Implements {@link RoomGateway#isInviteWithdrawn}. */
+    public boolean isInviteWithdrawn(String userId, RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        StateEvent member = room == null || isFollowed(roomId)
+                ? null
+                : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null && withdrawnInvites.isWithdrawn(roomId, member.getId());
     }
 
     public List<RoomGateway.RemoteInvite> getInvites(String userId) {
@@ -65,15 +88,14 @@ public final class InviteInbox {
             invitedUserIds.remove(userId);
         }
         return invites.stream()
-                .filter(invite -> !isKnownFromRoom(invite))
+                .filter(invite -> !isFollowed(invite.roomId()))
                 .map(invite -> new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState()))
                 .toList();
     }
 
     /** Returns the name of the server that invited {@code userId}, if one did. */
     public Optional<String> findInvitingServer(String userId, RoomId roomId) {
-        return Optional.ofNullable(context.store().get(createKey(userId, roomId)))
-                .map(value -> getInvitingServer(decodeInvite(value)));
+        return findStoredInvite(userId, roomId).map(InviteInbox::getInvitingServer);
     }
 
     public void deleteInvite(String userId, RoomId roomId) {
@@ -85,35 +107,110 @@ public final class InviteInbox {
     /** Stores or withdraws an invite, and confirms that once it is durable. */
     public void handleInvite(Connection connection, Invite invite) {
         String peerName = connection.getPeer().getName();
+        sendReceipt(
+                connection,
+                invite,
+                isValidInvite(peerName, invite) ? addInvite(invite) : withdrawInvite(peerName, invite));
+    }
+
+    /** Replaces the stored copy of {@code invite}. An invite that the user has answered is not stored again. */
+    public void handleUpdate(Connection connection, Invite invite) {
+        if (!isValidInvite(connection.getPeer().getName(), invite)) {
+            throw new MalformedDataException("the membership of an updated invite is not invite");
+        }
+        String userId = getInvitee(invite);
+        InviteStatus status;
+        if (isStored(invite)) {
+            deleteInvite(userId, invite.roomId());
+            status = addInvite(invite);
+        } else if (hasAccount.test(userId)) {
+            status = InviteStatus.STORED;
+        } else {
+            status = isFollowed(invite.roomId()) ? InviteStatus.UNKNOWN_USER : addInvite(invite);
+        }
+        sendReceipt(connection, invite, status == InviteStatus.INBOX_FULL ? InviteStatus.DROPPED : status);
+    }
+
+    /** Returns true for an invite and false for a withdrawal. Throws {@link MalformedDataException} for anything else. */
+    private boolean isValidInvite(String peerName, Invite invite) {
         EventBody member = invite.strippedState().isEmpty()
                 ? EventBody.MERGE
                 : invite.strippedState().getLast();
-        String userId = Objects.requireNonNullElse(member.stateKey(), "");
         ObjectNode content = Json.parseObject(member.content());
         if (!member.type().equals(EventTypes.MEMBER)
                 || content == null
-                || !Identifiers.isUserOfServer(userId, context.getServerName())) {
+                || !Identifiers.isUserOfServer(getInvitee(invite), context.getServerName())) {
             throw new MalformedDataException("the last stripped event is not a member event of a local user");
         }
-        boolean settled = true;
-        if (!content.path("membership").asString("").equals("invite")) {
-            if (findInvitingServer(userId, invite.roomId()).equals(Optional.of(peerName))) {
-                deleteInvite(userId, invite.roomId());
-            }
-        } else if (!Identifiers.isUserOfServer(member.sender(), peerName)) {
+        boolean isInvite = content.path("membership").asString("").equals("invite");
+        if (isInvite && !Identifiers.isUserOfServer(member.sender(), peerName)) {
             throw new MalformedDataException("the inviting user does not belong to " + peerName);
-        } else if (bytesByPeer.getOrDefault(peerName, 0) >= MAX_BYTES_PER_PEER) {
-            settled = false;
-        } else {
-            removeStoredInvite(userId, invite.roomId());
-            byte[] value = MessageCodec.encode(invite);
-            bytesByPeer.merge(peerName, value.length, Integer::sum);
-            context.store().put(createKey(userId, invite.roomId()), value);
-            invitedUserIds.add(userId);
-            listeners.forEach(listener -> listener.accept(userId));
         }
-        Receipt receipt = new Receipt(invite.roomId(), invite.eventId(), settled, List.of());
+        return isInvite;
+    }
+
+    private InviteStatus addInvite(Invite invite) {
+        String userId = getInvitee(invite);
+        InviteStatus success = hasAccount.test(userId) ? InviteStatus.STORED : InviteStatus.UNKNOWN_USER;
+        if (isDecidedByRoom(invite)) {
+            return success;
+        }
+        String peerName = getInvitingServer(invite);
+        int byteCount = bytesByPeer.getOrDefault(peerName, 0);
+        if (withdrawnInvites.isWithdrawn(invite.roomId(), invite.eventId())
+                || (success == InviteStatus.UNKNOWN_USER && byteCount >= MAX_UNKNOWN_USER_BYTES_PER_PEER)) {
+            return InviteStatus.DROPPED;
+        }
+        if (byteCount >= MAX_BYTES_PER_PEER) {
+            return InviteStatus.INBOX_FULL;
+        }
+        removeStoredInvite(userId, invite.roomId());
+        byte[] value = MessageCodec.encode(invite);
+        bytesByPeer.merge(peerName, value.length, Integer::sum);
+        context.store().put(createKey(userId, invite.roomId()), value);
+        invitedUserIds.add(userId);
+        listeners.forEach(listener -> listener.accept(userId));
+        return success;
+    }
+
+    /** Any server may withdraw an invite, because only one that could read the room knows the invite's event ID. */
+    private InviteStatus withdrawInvite(String peerName, Invite withdrawal) {
+        String userId = getInvitee(withdrawal);
+        withdrawnInvites.addWithdrawal(peerName, withdrawal.roomId(), withdrawal.eventId());
+        if (isStored(withdrawal)) {
+            removeStoredInvite(userId, withdrawal.roomId());
+        }
+        listeners.forEach(listener -> listener.accept(userId));
+        return InviteStatus.WITHDRAWN;
+    }
+
+    private void sendReceipt(Connection connection, Invite invite, InviteStatus status) {
+        InviteReceipt receipt = new InviteReceipt(invite.roomId(), invite.eventId(), status);
         context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
+    }
+
+    private Optional<Invite> findStoredInvite(String userId, RoomId roomId) {
+        return Optional.ofNullable(context.store().get(createKey(userId, roomId)))
+                .map(InviteInbox::decodeInvite);
+    }
+
+    private boolean isStored(Invite invite) {
+        return findStoredInvite(getInvitee(invite), invite.roomId())
+                .map(Invite::eventId)
+                .equals(Optional.of(invite.eventId()));
+    }
+
+    /** Returns whether this server's copy of the room holds {@code invite}, and is current or has replaced the invite. */
+    private boolean isDecidedByRoom(Invite invite) {
+        Room room = context.rooms().findRoom(invite.roomId());
+        return room != null
+                && room.findPosition(invite.eventId()) >= 0
+                && (isFollowed(invite.roomId())
+                        || room.getCurrentState().getMembership(getInvitee(invite)) != Membership.INVITE);
+    }
+
+    private static String getInvitee(Invite invite) {
+        return Objects.requireNonNullElse(invite.strippedState().getLast().stateKey(), "");
     }
 
     private boolean removeStoredInvite(String userId, RoomId roomId) {
@@ -126,8 +223,8 @@ public final class InviteInbox {
     }
 
     /** While this server follows the room, the room's own state says who is invited. */
-    private boolean isKnownFromRoom(Invite invite) {
-        Room room = context.rooms().findRoom(invite.roomId());
+    private boolean isFollowed(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
         return room != null && room.getServers().isJoined(context.getServerName());
     }
 

@@ -62,6 +62,31 @@ class FalsePresenceTest {
         simulation.awaitConvergence(fixture.roomId, fixture.getHonestServers());
     }
 
+    /** The only honest member is metered, so no audit reaches it. */
+    @Test
+    void rejoinIsOfferedAgainAfterARestart() {
+        AttackFixture fixture =
+                new AttackFixture(1, 3, List.of(new AttackFixture.Attacker(1, Behavior.WITHHOLD)), simulation -> {
+                    simulation.selectServers(0, 1).forEach(server -> server.setMetered(true));
+                    simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(1)));
+                });
+        Simulation simulation = fixture.simulation;
+        simulation.awaitResult(simulation.getUser(2).leaveRoom(fixture.roomId));
+        simulation.runFor(5000);
+        fixture.startAttacks();
+        simulation.getNetwork().cutGroups(simulation.selectServers(2), simulation.selectServers(0));
+        simulation.runFor(1000);
+        simulation.awaitResult(simulation.getUser(2).joinRoom(fixture.roomId, simulation.getServer(1)));
+        simulation.runFor(1000);
+        simulation.getServer(2).kill();
+        simulation.runFor(100_000);
+
+        simulation.getNetwork().healNetwork();
+        simulation.getServer(2).start();
+
+        simulation.awaitConvergence(fixture.roomId, fixture.getHonestServers());
+    }
+
     /** The kicking server is down afterwards, and no event arrives that would start an audit. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3})

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 
@@ -70,6 +72,19 @@ final class FakeGateway implements RoomGateway {
         invitesByUser
                 .getOrDefault(userId, new ArrayList<>())
                 .removeIf(invite -> invite.roomId().equals(roomId));
+    }
+
+    @Override
+    public boolean isInviteWithdrawn(String userId, RoomId roomId) {
+        return false;
+    }
+
+    @Override
+    public void setAccountPredicate(Predicate<String> hasAccount) {}
+
+    @Override
+    public List<UndeliveredInvite> listUndeliveredInvites(RoomId roomId) {
+        return List.of();
     }
 
     @Override

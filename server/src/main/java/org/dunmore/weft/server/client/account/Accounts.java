@@ -5,7 +5,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -65,6 +70,11 @@ public final class Accounts {
         return accounts.contains(userId);
     }
 
+    public static boolean hasValidLocalpart(String userId) {
+        return Identifiers.isUserId(userId)
+                && LOCALPART.matcher(userId.substring(1, userId.indexOf(':'))).matches();
+    }
+
     String toUserId(String localpart) {
         String lowerCase = localpart.toLowerCase(Locale.ROOT);
         String userId = "@" + lowerCase + ":" + context.serverName();
@@ -80,12 +90,24 @@ public final class Accounts {
     /** Refuses a user ID that has an account, or whose rooms and rights a new account would inherit. */
     void requireRegistrable(String userId) {
         requireUnused(userId);
-        if (!context.gateway().getInvites(userId).isEmpty()
-                || context.rooms().getRooms().stream()
-                        .anyMatch(room -> room.getStateGraph().namesUser(userId))) {
+        if (context.rooms().getRooms().stream().anyMatch(room -> isReservedByRoom(userId, room))) {
             throw new MatrixException(
                     400, "M_USER_IN_USE", "stored history names " + userId + ", so only the operator can create it");
         }
+    }
+
+    /** Returns whether the state of {@code room} names the user, other than as someone who was invited and never answered. */
+    private static boolean isReservedByRoom(String userId, Room room) {
+        if (!room.getStateGraph().namesUser(userId)) {
+            return false;
+        }
+        List<StateEvent> memberEvents = Stream.iterate(
+                        room.getCurrentState().get(EventTypes.MEMBER, userId),
+                        Objects::nonNull,
+                        StateEvent::getReplacedEvent)
+                .toList();
+        return memberEvents.stream().noneMatch(event -> event.getMembership() == Membership.INVITE)
+                || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
     }
 
     CompletableFuture<ObjectNode> hashPassword(String password) {

@@ -36,11 +36,12 @@ public final class Memberships {
         this.profiles = profiles;
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         declinedInvites = new DeclinedInvites(context, rooms);
+        context.gateway().setAccountPredicate(accounts::hasUser);
     }
 
-    /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
+    /** Returns whether the invite that the local state of {@code room} still has was declined or withdrawn. */
     public boolean isInviteDeclined(String userId, Room room) {
-        return declinedInvites.isDeclined(userId, room);
+        return declinedInvites.isDeclined(userId, room) || context.gateway().isInviteWithdrawn(userId, room.getId());
     }
 
     /** Returns whether the user has forgotten the room and has not been invited or joined since. */
@@ -130,11 +131,16 @@ public final class Memberships {
         return isPresent(membership) ? content.setAll(profiles.getLocalProfile(target)) : content;
     }
 
-    /** Refuses an invite that would only reserve a mistyped local user ID. */
+    /** Refuses an invite of a local user without an account, or of a user ID that no server can register. */
     void validateInvite(String userId, ObjectNode content) {
-        if (Membership.parse(content.path("membership").stringValue("")) == Membership.INVITE
-                && Identifiers.getServerName(userId).equals(context.serverName())
-                && !accounts.hasUser(userId)) {
+        if (Membership.parse(content.path("membership").stringValue("")) != Membership.INVITE) {
+            return;
+        }
+        if (!Accounts.hasValidLocalpart(userId)) {
+            throw MatrixException.createInvalidParameterError(
+                    "user " + userId + " cannot exist: a username consists of a-z, 0-9 and ._=/+-");
+        }
+        if (Identifiers.getServerName(userId).equals(context.serverName()) && !accounts.hasUser(userId)) {
             throw MatrixException.createInvalidParameterError("user " + userId + " does not exist");
         }
     }

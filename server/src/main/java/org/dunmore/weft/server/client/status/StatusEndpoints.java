@@ -84,6 +84,7 @@ public final class StatusEndpoints {
                         .addObject()
                         .put("server", name)
                         .put("since_ts", reachability.getOutageStart(name, sinceMillis)));
+        UndeliveredInvites.addToStatus(context.gateway().listUndeliveredInvites(room.getId()), response);
         return Response.fromJson(response);
     }
 

@@ -1,0 +1,220 @@
+package org.dunmore.weft.federation.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.gateway.Delivery.Priority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+
+/**
+ * Chooses the members to which the {@link Outbox} offers this server's last events in a room. That is needed after its
+ * first user joins and after its last user leaves, when the members do not count it among themselves. Only completion
+ * is stored, so a crash at any point leaves the offers due.
+ */
+public final class OwnEventDelivery {
+    /** A hostile member may confirm events and withhold them, and the others would never look for this server. */
+    private static final int REQUIRED_RECEIPT_COUNT = 3;
+
+    /** Each time that this passes without enough receipts, one more member is asked. */
+    private static final long ESCALATION_MILLIS = 3000;
+
+    /** After a join's first receipt, the tree has this long to deliver it, so that further offers rarely cause a fetch. */
+    private static final long JOIN_SPREAD_MILLIS = 10_000;
+
+    // How often unreachable recipients are replaced, before and after the first escalation.
+    private static final long INITIAL_SELECTION_INTERVAL_MILLIS = 100;
+    private static final long SELECTION_INTERVAL_MILLIS = 1000;
+
+    /** The stored value for a delivered join. For a leave it is the digest of the delivered events' IDs. */
+    private static final byte[] JOIN_DELIVERED_VALUE = {1};
+
+    private final NodeContext context;
+    private final Outbox outbox;
+    private final Map<RoomId, Task> tasks = new HashMap<>();
+
+    public OwnEventDelivery(NodeContext context, Outbox outbox) {
+        this.context = context;
+        this.outbox = outbox;
+    }
+
+    /** Starts offering, unless the members are known to hold this server's join, or its last events if it has left. */
+    public void startDelivery(RoomReplica replica) {
+        Task replaced = tasks.get(replica.getRoom().getId());
+        if (replaced != null) {
+            replaced.cancelTask();
+        }
+        Task task = new Task(replica);
+        byte[] storedValue = context.store().get(task.getKey());
+        if (!task.eventIds.isEmpty() && !Arrays.equals(storedValue, task.computeDeliveredValue())) {
+            if (storedValue != null) {
+                context.store().delete(task.getKey());
+            }
+            tasks.put(task.roomId, task);
+            task.alarm.wakeNow();
+        }
+    }
+
+    /** The members may have changed. Outside a room, a server can also decline an invite or get its own events back. */
+    public void handleAppended(RoomReplica replica) {
+        Task task = tasks.get(replica.getRoom().getId());
+        if (task != null && (replica.isJoined() || task.eventIds.equals(findOwnHeadIds(replica.getRoom())))) {
+            task.alarm.wakeAfter(SELECTION_INTERVAL_MILLIS);
+        } else if (!replica.isJoined()) {
+            startDelivery(replica);
+        }
+    }
+
+    /** Returns the ends of this server's chains, under any of its keys, that may not be in the past of one another. */
+    private List<EventId> findOwnHeadIds(Room room) {
+        return room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(context.getServerName()))
+                .flatMap(origin -> origin.getBranches().stream()
+                        .filter(branch -> branch.isTip() || branch.equals(origin.getLatestBranch())))
+                .map(Branch::getHeadId)
+                .toList();
+    }
+
+    private final class Task {
+        final RoomReplica replica;
+        final RoomId roomId;
+        final List<EventId> eventIds;
+        final boolean joined;
+        final Alarm alarm = new Alarm(context.scheduler(), this::advanceTask);
+        final Set<Peer> holders = new HashSet<>();
+
+        /** The offers that each recipient has not confirmed. */
+        final Map<Peer, List<Delivery>> offersByRecipient = new LinkedHashMap<>();
+
+        long startMillis = context.scheduler().getNow();
+
+        Task(RoomReplica replica) {
+            this.replica = replica;
+            roomId = replica.getRoom().getId();
+            eventIds = findOwnHeadIds(replica.getRoom());
+            joined = replica.isJoined();
+        }
+
+        byte[] getKey() {
+            return Table.HANDED_OVER_ROOMS.createKey(replica.getRoom().getNumber());
+        }
+
+        byte[] computeDeliveredValue() {
+            return joined
+                    ? JOIN_DELIVERED_VALUE
+                    : Sha256.hash(
+                            new ByteWriter().writeList(eventIds, EventId::write).toByteArray());
+        }
+
+        void cancelTask() {
+            tasks.remove(roomId);
+            retainRecipients(Set.of());
+        }
+
+        private void retainRecipients(Set<Peer> retained) {
+            for (Peer recipient : List.copyOf(offersByRecipient.keySet())) {
+                if (!retained.contains(recipient)) {
+                    requireNonNull(offersByRecipient.remove(recipient)).forEach(outbox::cancelDelivery);
+                }
+            }
+        }
+
+        private void advanceTask() {
+            if (!equals(tasks.get(roomId))) {
+                return;
+            }
+            Set<Peer> candidates = new LinkedHashSet<>(replica.getMembers());
+            candidates.removeAll(holders);
+            retainRecipients(candidates);
+            long elapsedMillis = context.scheduler().getNow() - startMillis;
+            if (holders.size() >= REQUIRED_RECEIPT_COUNT || (candidates.isEmpty() && !holders.isEmpty())) {
+                cancelTask();
+                context.store().put(getKey(), computeDeliveredValue());
+            } else if (elapsedMillis < 0) {
+                alarm.wakeAt(startMillis);
+            } else if (offersByRecipient.size() < candidates.size()) {
+                selectRecipients(candidates, elapsedMillis);
+                alarm.wakeAfter(
+                        elapsedMillis < ESCALATION_MILLIS
+                                ? INITIAL_SELECTION_INTERVAL_MILLIS
+                                : SELECTION_INTERVAL_MILLIS);
+            }
+        }
+
+        /** Uses the connected members first. Beyond them it dials one at a time, and probes those that did not answer. */
+        private void selectRecipients(Set<Peer> candidates, long elapsedMillis) {
+            long missingCount = (joined && holders.isEmpty() ? 1 : REQUIRED_RECEIPT_COUNT - holders.size())
+                    + elapsedMillis / ESCALATION_MILLIS
+                    - offersByRecipient.keySet().stream()
+                            .filter(Peer::isConnected)
+                            .count();
+            List<Peer> unused = candidates.stream()
+                    .filter(member -> !offersByRecipient.containsKey(member))
+                    .toList();
+            List<Peer> connected = unused.stream()
+                    .filter(Peer::isConnected)
+                    .limit(Math.max(0, missingCount))
+                    .toList();
+            connected.forEach(this::addRecipient);
+            if (connected.size() < missingCount) {
+                Predicate<Peer> isDialable = member -> !member.isConnected() && !member.isUnreachable();
+                if (offersByRecipient.keySet().stream().noneMatch(isDialable)) {
+                    unused.stream().filter(isDialable).findFirst().ifPresent(this::addRecipient);
+                }
+                unused.stream().filter(Peer::isUnreachable).forEach(this::addRecipient);
+            }
+        }
+
+        private void addRecipient(Peer member) {
+            List<Delivery> offers = new ArrayList<>();
+            for (EventId eventId : eventIds) {
+                offers.add(new OfferDelivery(roomId, eventId, member.getName(), offer -> {
+                    offers.remove(offer);
+                    if (offers.isEmpty()) {
+                        addHolder(member);
+                    }
+                }));
+                outbox.addDelivery(offers.getLast(), getPriority());
+            }
+            offersByRecipient.put(member, offers);
+        }
+
+        private void addHolder(Peer member) {
+            offersByRecipient.remove(member);
+            if (joined && holders.isEmpty()) {
+                startMillis = context.scheduler().getNow() + JOIN_SPREAD_MILLIS;
+                retainRecipients(Set.of());
+            }
+            holders.add(member);
+            offersByRecipient.values().stream()
+                    .flatMap(List::stream)
+                    .forEach(offer -> outbox.setPriority(offer, getPriority()));
+            alarm.wakeNow();
+        }
+
+        private Priority getPriority() {
+            if (holders.isEmpty()) {
+                return Priority.URGENT;
+            }
+            return joined ? Priority.BACKGROUND : Priority.NORMAL;
+        }
+    }
+}

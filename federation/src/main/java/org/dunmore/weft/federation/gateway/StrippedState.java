@@ -1,0 +1,66 @@
+package org.dunmore.weft.federation.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.federation.wire.Message.Invite;
+
+/** The description of a room that accompanies an invite. */
+final class StrippedState {
+    private static final List<String> DESCRIPTION_TYPES = List.of(
+            EventTypes.CREATE,
+            EventTypes.JOIN_RULES,
+            "m.room.name",
+            "m.room.topic",
+            "m.room.avatar",
+            "m.room.canonical_alias",
+            "m.room.encryption");
+
+    private StrippedState() {}
+
+    /** Returns the room's current description, the inviter's member event and, last, the invite at {@code position}. */
+    static List<EventBody> buildForInvite(KeyValueStore store, Room room, int position) {
+        RoomState state = room.getCurrentState();
+        EventBody invite = Contents.redactIfTargeted(store, room, position);
+        List<EventBody> stripped = Stream.concat(
+                        DESCRIPTION_TYPES.stream().map(type -> state.get(type, "")),
+                        Stream.ofNullable(state.get(EventTypes.MEMBER, invite.sender())))
+                .filter(Objects::nonNull)
+                .map(event -> Contents.redactIfTargeted(store, room, event.getPosition()))
+                .filter(body -> body.content().length <= Invite.MAX_CONTENT_BYTES)
+                .collect(Collectors.toCollection(ArrayList::new));
+        stripped.add(
+                invite.content().length <= Invite.MAX_CONTENT_BYTES
+                        ? invite
+                        : createMemberBody(invite.sender(), requireNonNull(invite.stateKey()), Membership.INVITE));
+        return stripped;
+    }
+
+    static List<EventBody> buildForWithdrawal(String userId) {
+        return List.of(createMemberBody("", userId, Membership.LEAVE));
+    }
+
+    /** Returns whether an invite of {@code inviteeId} by {@code inviterId} can carry an event with the key of {@code body}. */
+    static boolean mayInclude(EventBody body, String inviterId, String inviteeId) {
+        return body.type().equals(EventTypes.MEMBER)
+                ? inviterId.equals(body.stateKey()) || inviteeId.equals(body.stateKey())
+                : DESCRIPTION_TYPES.contains(body.type());
+    }
+
+    private static EventBody createMemberBody(String sender, String userId, Membership membership) {
+        String content = "{\"membership\":\"" + membership.getJsonValue() + "\"}";
+        return new EventBody(sender, EventTypes.MEMBER, userId, content.getBytes(UTF_8));
+    }
+}
