@@ -21,6 +21,10 @@ public enum Behavior {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    public boolean floodsForks() {
+        return this == FORK_FLOOD || this == STATE_FORK_FLOOD;
+    }
+
     Attack createAttack(AttackContext context) {
         return switch (this) {
             case MISSING_PARENTS -> new MissingParents(context);

@@ -47,7 +47,10 @@ record FirewallTable(List<String> commandPrefix, String name) {
                 new StringBuilder("add chain ip %s flows { type filter hook input priority 2; }\n".formatted(name));
         for (int index = 0; index < flows.size(); index++) {
             script.append("add counter ip %s flow_%d\n".formatted(name, index));
-            for (String match : buildMatches.apply(flows.get(index)).toList()) {
+            for (String match : Stream.of(flows.get(index))
+                    .filter(flow -> !flow.sources().isEmpty())
+                    .flatMap(buildMatches)
+                    .toList()) {
                 script.append("add rule ip %s flows %s counter name flow_%d accept\n".formatted(name, match, index));
             }
         }

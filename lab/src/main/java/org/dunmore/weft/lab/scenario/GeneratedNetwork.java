@@ -39,6 +39,9 @@ final class GeneratedNetwork {
     private static final double MIN_RATE = 0.5;
     private static final int MAX_HOSTILE_COUNT = 6;
 
+    /** Every server stores a flood's 10,000 forks, which takes minutes to simulate in a larger network. */
+    private static final int MAX_FORKED_SERVER_COUNT = 32;
+
     final int serverCount;
     final Map<String, Set<Integer>> sites = new LinkedHashMap<>();
     final List<Link> links = new ArrayList<>();
@@ -65,11 +68,13 @@ final class GeneratedNetwork {
         double natShare = random.nextDouble() < 0.35 ? random.nextDouble(0.1, 0.7) : 0;
         candidates.stream().filter(_ -> random.nextDouble() < natShare).forEach(natServers::add);
         Collections.shuffle(candidates, random);
-        int hostileCount =
-                random.nextDouble() < 0.3 ? 1 + random.nextInt(Math.min(MAX_HOSTILE_COUNT, serverCount / 6)) : 0;
-        candidates
-                .subList(0, hostileCount)
-                .forEach(server -> behaviors.put(server, drawElement(random, List.of(Behavior.values()))));
+        int hostileCount = random.nextDouble() < Math.min(0.5, 16.0 / serverCount)
+                ? 1 + random.nextInt(Math.min(MAX_HOSTILE_COUNT, serverCount / 6))
+                : 0;
+        List<Behavior> choices = Stream.of(Behavior.values())
+                .filter(behavior -> serverCount <= MAX_FORKED_SERVER_COUNT || !behavior.floodsForks())
+                .toList();
+        candidates.subList(0, hostileCount).forEach(server -> behaviors.put(server, drawElement(random, choices)));
     }
 
     static double drawLogUniform(RandomGenerator random, double min, double max) {

@@ -17,7 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param seconds the convergence time
  * @param serverSeconds each server's convergence time, by index
  * @param linkChangeSeconds when a link last changed; 0 if none has since the clock started
- * @param linkBytes the IP bytes since servers reconnected, by direction of {@code links}; empty if none reconnected
+ * @param linkBytes the IP bytes since servers reconnected, by index in {@link Scenario#listCountedFlows}; empty if
+ *     none reconnected
  */
 record HealReport(
         int stepIndex,
@@ -32,6 +33,9 @@ record HealReport(
 
     private static final double TARGET_COPIES = 1.5;
     private static final double MIN_BOUND_SECONDS = 60;
+
+    /** The share of a link that honest servers may use because of an attack. */
+    private static final double PERMITTED_ATTACK_SHARE = 0.1;
 
     /** Returns the time that the busiest direction of a link needs if each missing event takes its widest paths once. */
     double getFloorSeconds() {
@@ -76,7 +80,7 @@ record HealReport(
                         .max()
                         .ifPresent(maxSeconds -> siteSeconds.put(site, maxSeconds)));
         ArrayNode linkReports = json.putArray("links");
-        for (int direction = 0; direction < linkBytes.size(); direction += 2) {
+        for (int direction = 0; direction < linkBytes.size() / 2; direction += 2) {
             putLink(linkReports.addObject(), direction);
         }
     }
@@ -85,14 +89,25 @@ record HealReport(
         Link link = links.getDirections().get(direction);
         long forwardBytes = requireNonNull(linkBytes.get(direction));
         long reverseBytes = requireNonNull(linkBytes.get(direction + 1));
+        long hostileForwardBytes =
+                requireNonNull(linkBytes.get(links.getDirections().size() + direction));
+        long hostileReverseBytes =
+                requireNonNull(linkBytes.get(links.getDirections().size() + direction + 1));
         json.putArray("between").add(link.firstSite()).add(link.secondSite());
         json.putArray("mbit_s").add(link.megabitsPerSecond()).add(link.reverseMegabitsPerSecond());
-        json.putArray("bytes").add(forwardBytes).add(reverseBytes);
+        json.putArray("bytes").add(forwardBytes + hostileForwardBytes).add(reverseBytes + hostileReverseBytes);
         json.putArray("floor_bytes").add(gap.getCopyBytes(direction)).add(gap.getCopyBytes(direction + 1));
+        double permittedBytes = gap.getPermittedBytes(direction);
+        if (hostileForwardBytes + hostileReverseBytes > 0) {
+            json.putArray("hostile_bytes").add(hostileForwardBytes).add(hostileReverseBytes);
+            permittedBytes += PERMITTED_ATTACK_SHARE
+                    * seconds
+                    * (link.megabitsPerSecond() + link.reverseMegabitsPerSecond())
+                    * 1e6
+                    / 8;
+        }
         if (gap.missingEventCount() > 0) {
-            json.put(
-                    "over_permitted",
-                    RunReport.roundValue((forwardBytes + reverseBytes) / gap.getPermittedBytes(direction)));
+            json.put("over_permitted", RunReport.roundValue((forwardBytes + reverseBytes) / permittedBytes));
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Traffic;
+import org.dunmore.weft.lab.network.Flow;
 import org.dunmore.weft.lab.network.Link;
 import org.dunmore.weft.lab.network.LinkTable;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,18 @@ record Scenario(
 
     LinkTable createLinkTable() {
         return new LinkTable(cluster.sites, links, cluster.natServers);
+    }
+
+    /** Returns what honest servers send in each direction of the links, and then the same for hostile servers. */
+    List<Flow> listCountedFlows() {
+        return Stream.of(true, false)
+                .flatMap(isHonest -> createLinkTable().listFlows().stream()
+                        .map(flow -> new Flow(
+                                flow.sources().stream()
+                                        .filter(server -> population.isHonest(server) == isHonest)
+                                        .collect(Collectors.toSet()),
+                                flow.destinations())))
+                .toList();
     }
 
     /** Returns the index of the step before which the attacks stop, or -1. */

@@ -36,7 +36,8 @@ final class ScenarioGenerator {
     private static final int MAX_FILL_SECONDS = 120;
     private static final int MAX_FILL_MESSAGES = 180_000;
 
-    // These two bound the CPU time of a run.
+    // These three bound the CPU time of a run.
+    private static final int MAX_ATTACKED_FILL_SECONDS = 25;
     private static final int MAX_FILL_DELIVERIES = 8_000_000;
     private static final double MAX_LIVE_DELIVERIES_PER_SECOND = 2000;
 
@@ -182,8 +183,7 @@ final class ScenarioGenerator {
         addStep("wait").put("seconds", 6);
         addStep("load").put("rate", 0);
         addLinkChanges(network.links, splitLinks);
-        int messageCount = drawMessageCount(Set.copyOf(members), pair);
-        addFill(sides.getFirst(), members, messageCount);
+        int messageCount = addFill(sides.getFirst(), members, drawMessageCount(Set.copyOf(members), pair));
         sides.stream()
                 .skip(1)
                 .forEach(side ->
@@ -221,15 +221,19 @@ final class ScenarioGenerator {
                 Math.min(MAX_FILL_MESSAGES, MAX_FILL_DELIVERIES / network.serverCount));
     }
 
-    private void addFill(Set<Integer> side, List<Integer> members, int messageCount) {
+    /** Returns how many of {@code messageCount} fit into the longest fill. */
+    private int addFill(Set<Integer> side, List<Integer> members, int messageCount) {
         double rate = network.findWidestRate(
                 splitLinks, members.stream().filter(side::contains).collect(Collectors.toSet()));
         int fillRate = (int) Math.min(MAX_FILL_RATE, FILL_RATE_PER_MBIT * rate);
+        int maxSeconds = features.contains(Feature.HOSTILE) ? MAX_ATTACKED_FILL_SECONDS : MAX_FILL_SECONDS;
+        int eventCount = Math.min(messageCount, maxSeconds * fillRate);
         addStep("fill")
                 .put("room", "operations")
                 .put("servers", IndexRanges.formatIndexes(side))
-                .put("events", Math.min(messageCount, MAX_FILL_SECONDS * fillRate))
+                .put("events", eventCount)
                 .put("rate", fillRate);
+        return eventCount;
     }
 
     private void addHeal(List<Set<Integer>> sides, List<Integer> pair, int messageCount) {

@@ -393,7 +393,7 @@ final class SimulatedRun {
 
     private Map<Integer, Long> countLinkBytes() {
         Map<Integer, Long> bytes = new HashMap<>();
-        links.listFlows()
+        scenario.listCountedFlows()
                 .forEach(flow -> bytes.put(
                         bytes.size(),
                         network.countBytes(

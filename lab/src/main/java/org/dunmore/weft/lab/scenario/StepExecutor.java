@@ -112,7 +112,7 @@ final class StepExecutor {
     /** Runs the steps until the last, or until an await times out. */
     void executeSteps(boolean runsFillsConcurrently) throws IOException {
         List<Step> steps = context.scenario().steps();
-        cluster.getNetwork().addFlowCounters(links.listFlows());
+        cluster.getNetwork().addFlowCounters(context.scenario().listCountedFlows());
         long startMicros = context.hosts().awaitBarrier();
         startAttacks();
         boolean hasTimedOut = false;

@@ -38,8 +38,8 @@ final class RandomAttack {
                 servers.subList(0, random.nextInt(6) == 0 ? Math.min(random.nextInt(1, 3), servers.size() - 2) : 0);
         for (SimulatedServer server : hostileServers) {
             Behavior behavior = List.of(Behavior.values()).get(random.nextInt(Behavior.values().length));
-            boolean forks = behavior == Behavior.FORK_FLOOD || behavior == Behavior.STATE_FORK_FLOOD;
-            SimulatedServer signer = forks ? hostileServers.getLast() : server;
+
+            SimulatedServer signer = behavior.floodsForks() ? hostileServers.getLast() : server;
             behaviors.put(server, behavior);
             simulation.writeTrace(() -> server + " is hostile: " + behavior + " with the key of " + signer);
             server.setProtocolWrapper(process -> new HostileProtocol(

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The properties of the simulated network on which the results of all other simulations depend. */
 class TcpSocketTest {
@@ -20,7 +22,7 @@ class TcpSocketTest {
     void deliversInOrderAtLinkRateDespiteLoss() {
         connect(2_000_000, 0.02);
 
-        writeRecords(250);
+        writeRecords(sender, 250);
         long elapsedMillis =
                 simulation.runUntil(() -> receiver.records.size() == 250, 60_000, receiver.records::toString);
 
@@ -32,12 +34,48 @@ class TcpSocketTest {
                 .isBetween(4_140_000L, 4_400_000L);
     }
 
+    /** {@code realMillis} is when the last transfer of {@code LinkBenchmark} ends with the kernel's BBR. */
+    @ParameterizedTest
+    @CsvSource({
+        "10, 600, 0.001, 1, 29600",
+        "10, 600, 0.001, 4, 26100",
+        "1, 700, 0.01, 1, 25000",
+        "1, 700, 0.01, 4, 24600",
+        "20, 50, 0.01, 1, 21800",
+        "20, 50, 0.01, 4, 21100"
+    })
+    void sharesALinkAsBbrDoes(
+            int megabitsPerSecond, int roundTripMillis, double lossProbability, int senderCount, long realMillis) {
+        network.addLink(
+                simulation.selectServers(0),
+                simulation.selectServers(1),
+                megabitsPerSecond * 1_000_000L,
+                roundTripMillis,
+                lossProbability);
+        int recordCount = 20 * megabitsPerSecond * 125_000 / senderCount / RECORD_BYTES;
+        List<Recorder> targets = new ArrayList<>();
+        for (int index = 1; index <= senderCount; index++) {
+            Recorder source = new Recorder(0, 1);
+            Recorder target = new Recorder(1, 0);
+            targets.add(target);
+            source.socket.connect(1_000_000, () -> target.socket);
+            simulation.scheduleAction(8000 + 2000L * index, () -> writeRecords(source, recordCount));
+        }
+        simulation.runFor(10_000);
+        long lastMillis = simulation.runUntil(
+                () -> targets.stream().allMatch(target -> target.records.size() == recordCount),
+                60_000,
+                () -> "a transfer did not end");
+
+        assertThat(lastMillis).isBetween(realMillis * 85 / 100, realMillis * 115 / 100);
+    }
+
     @Test
     void receiverThatDoesNotReadStopsWrites() {
         connect(2_000_000, 0);
         receiver.socket.setReading(false);
 
-        writeRecords(100);
+        writeRecords(sender, 100);
         simulation.runFor(60_000);
         assertThat(receiver.records).isEmpty();
         assertThat(sender.writtenCount).isBetween(1, 20);
@@ -52,7 +90,7 @@ class TcpSocketTest {
     void staysSilentAfterLongCutUntilRetransmission() {
         connect(2_000_000, 0);
         network.isolateServer(simulation.getServer(0));
-        writeRecords(1);
+        writeRecords(sender, 1);
         simulation.runFor(300_000);
 
         network.healNetwork();
@@ -70,7 +108,7 @@ class TcpSocketTest {
         simulation.runFor(60_000);
         assertThat(sender.reset).isFalse();
 
-        writeRecords(1);
+        writeRecords(sender, 1);
         simulation.runFor(1000);
 
         assertThat(sender.reset).isTrue();
@@ -83,9 +121,9 @@ class TcpSocketTest {
         simulation.runUntil(() -> sender.connected, 10_000, () -> "no connection");
     }
 
-    private void writeRecords(int count) {
-        IntStream.range(0, count).forEach(index -> sender.socket.write(index, RECORD_BYTES));
-        sender.socket.flush();
+    private static void writeRecords(Recorder source, int count) {
+        IntStream.range(0, count).forEach(index -> source.socket.write(index, RECORD_BYTES));
+        source.socket.flush();
     }
 
     private final class Recorder implements TcpSocket.Listener {

@@ -1,0 +1,60 @@
+package org.dunmore.weft.lab.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.dunmore.weft.lab.load.Topology;
+import org.junit.jupiter.api.Test;
+
+class ScenarioGeneratorTest {
+    @Test
+    void seedsGiveValidRepeatableScenariosWithEveryFeature() {
+        Set<ScenarioGenerator.Feature> features = EnumSet.noneOf(ScenarioGenerator.Feature.class);
+        for (long seed = 1; seed <= 100; seed++) {
+            ScenarioGenerator generator = new ScenarioGenerator(seed);
+            Scenario scenario = generator.getScenario();
+            features.addAll(generator.getFeatures());
+            assertThat(scenario.source())
+                    .isEqualTo(new ScenarioGenerator(seed).getScenario().source());
+            assertThat(scenario.cluster().serverCount).isBetween(20, 150);
+            assertThat(scenario.cluster().sites).hasSizeBetween(2, 8);
+        }
+        assertThat(features).containsExactly(ScenarioGenerator.Feature.values());
+    }
+
+    @Test
+    void onePairHealLinksExactlyOnePair() {
+        LongStream.rangeClosed(1, 100)
+                .mapToObj(ScenarioGenerator::new)
+                .filter(generator -> generator.getFeatures().contains(ScenarioGenerator.Feature.ONE_PAIR))
+                .forEach(generator -> assertThat(countPairsAcrossFirstCut(generator.getScenario()))
+                        .isOne());
+    }
+
+    private static long countPairsAcrossFirstCut(Scenario scenario) {
+        List<Step.Cut> cuts = listSteps(scenario, Step.Cut.class);
+        Topology topology =
+                new Topology(scenario.population()).withCut(cuts.getLast().groups());
+        for (List<Set<Integer>> pair :
+                listSteps(scenario, Step.Block.class).getFirst().pairs()) {
+            topology = topology.withBlock(pair.getFirst(), pair.getLast());
+        }
+        long pairCount = 0;
+        for (int first : cuts.getFirst().groups().getFirst()) {
+            for (int second : cuts.getFirst().groups().getLast()) {
+                pairCount += topology.isLinked(first, second) ? 1 : 0;
+            }
+        }
+        return pairCount;
+    }
+
+    private static <T> List<T> listSteps(Scenario scenario, Class<T> type) {
+        return scenario.steps().stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+}
