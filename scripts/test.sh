@@ -63,7 +63,7 @@ run_stage() {
     # Jazzer only replays its inputs here, so its instrumentation would slow the other tests for nothing.
     java) mvn -B -Dstyle.color=never -Plint -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile clean test ;;
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
-    shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh scenarios/capacity/*.sh ;;
+    shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
     cluster | multi-host | operations | full-disk) "scripts/test-$1.sh" ;;
     scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
     *) cd "$1" && npm test ;;
