@@ -69,10 +69,15 @@ public final class ClientApi {
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
-        AccountData accountData =
-                new AccountData(context.store(), stream, userId -> getTimeline().handleAccountData(userId));
+        AccountData accountData = new AccountData(
+                context.store(), stream, (userId, roomId) -> getTimeline().handleAccountData(userId, roomId));
         Receipts receipts = new Receipts(
-                context, rooms, accountData, stream, room -> getTimeline().handleReceipt(room));
+                context,
+                rooms,
+                accountData,
+                stream,
+                room -> getTimeline().getView(room),
+                room -> getTimeline().handleReceipt(room));
         filters.addRoutes(routes);
         accountData.addRoutes(routes);
         receipts.addRoutes(routes);

@@ -7,6 +7,7 @@ import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.room.Transactions;
+import org.dunmore.weft.server.client.timeline.ReadMarker;
 import org.dunmore.weft.server.client.timeline.UserDataSource;
 import org.dunmore.weft.server.client.timeline.Viewer;
 import org.dunmore.weft.server.client.userdata.AccountData;
@@ -63,8 +64,8 @@ record UserData(
     }
 
     @Override
-    public int getReadPosition(String userId, Room room) {
-        return receipts.getReadPosition(userId, room);
+    public List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition) {
+        return receipts.getReadMarkers(userId, room, sincePosition);
     }
 
     @Override

@@ -97,6 +97,51 @@ class UserDataTest {
     }
 
     @Test
+    void threadedReceiptCoversOnlyItsThread() {
+        List<String> rootIds = Stream.of("first", "second")
+                .map(text -> bo.sendText(roomId, text).getString("event_id"))
+                .toList();
+        List<String> replyIds = rootIds.stream()
+                .map(rootId -> bo.put(
+                                roomPath + "/send/m.room.message/" + rootId,
+                                "{'body':'reply','m.relates_to':{'rel_type':'m.thread','event_id':'" + rootId + "'}}")
+                        .getString("event_id"))
+                .toList();
+        String lastId = bo.sendText(roomId, "last").getString("event_id");
+        String receiptPath = roomPath + "/receipt/m.read/";
+        amal.post(receiptPath + lastId, "{'thread_id':'main'}").assertOk();
+        assertThat(getUnreadCount()).isEqualTo(2);
+
+        amal.post(receiptPath + replyIds.get(1), "{'thread_id':'" + rootIds.get(1) + "'}")
+                .assertOk();
+        String filterId = amal.post(userPath + "/filter", "{'room':{'timeline':{'unread_thread_notifications':true}}}")
+                .getString("filter_id");
+        JsonNode room = getJoinedRoom(amal.get("/sync?filter=" + filterId));
+        assertThat(room.at("/unread_notifications/notification_count").intValue())
+                .isZero();
+        assertThat(room.get("unread_thread_notifications").toString())
+                .isEqualTo("{\"" + rootIds.get(0) + "\":{\"notification_count\":1}}");
+
+        amal.post(receiptPath + replyIds.get(0), "{'thread_id':'" + rootIds.get(0) + "'}")
+                .assertOk();
+        server.restartServer();
+        assertThat(getUnreadCount()).isZero();
+        amal.post(receiptPath + lastId, "{'thread_id':'unknown'}").assertError(400, "M_INVALID_PARAM");
+    }
+
+    @Test
+    void incrementalSyncHasTheAccountDataOfAnUnchangedRoom() {
+        String token = amal.get("/sync").getString("next_batch");
+        amal.put(userPath + roomPath + "/tags/m.favourite", "{}").assertOk();
+        server.restartServer();
+
+        assertThat(getJoinedRoom(amal.get("/sync?since=" + token))
+                        .at("/account_data/events/0/type")
+                        .stringValue())
+                .isEqualTo("m.tag");
+    }
+
+    @Test
     void onlyTheSendingDeviceSeesTheTransactionId() {
         User otherDevice = server.toUser(logInAgain());
         User sendingDevice = server.toUser(server.logIn("amal", "secret"));

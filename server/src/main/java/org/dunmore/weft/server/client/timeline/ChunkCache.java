@@ -103,7 +103,6 @@ final class ChunkCache {
         ViewDependencies dependencies = view.createDependencies();
         IntList shownStatePositions = new IntArrayList();
         List<StateRow> stateRows = new ArrayList<>(0);
-        int messageCount = 0;
         output.clear();
         for (int position = startPosition; position < startPosition + RenderCache.CHUNK_LENGTH; position++) {
             ShownEvent shown = view.showEvent(position, dependencies);
@@ -117,18 +116,12 @@ final class ChunkCache {
             if (output.getBytes().size() > MAX_CHUNK_BYTES) {
                 return null;
             }
-            messageCount += UnreadCount.isCounted(shown.body().type()) ? 1 : 0;
             if (shown.body().isState()) {
                 shownStatePositions.add(position);
             }
         }
         return new WholeChunk(
-                startPosition,
-                coding.encodePart(output.getBytes()),
-                messageCount,
-                stateRows,
-                shownStatePositions,
-                dependencies);
+                startPosition, coding.encodePart(output.getBytes()), stateRows, shownStatePositions, dependencies);
     }
 
     @SuppressWarnings("EnumOrdinal") // The key is not stored. A start position is a multiple of the chunk length.

@@ -32,13 +32,14 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
         if (text == null || text.isEmpty()) {
             return UNBOUNDED;
         }
-        if (text.startsWith(SyncTokens.PREFIX)) {
-            RoomCursor cursor = reader.services()
+        if (SyncTokens.hasTokenPrefix(text)) {
+            int position = reader.services()
                     .tokens()
                     .parseToken(text, reader.viewer(), parameterName)
-                    .cursors()
-                    .findCursor(reader.getRoom().getNumber());
-            return cursor == null ? UNBOUNDED : fromLogPosition(cursor.position());
+                    .getPosition(
+                            reader.getRoom().getNumber(),
+                            reader.services().registry().getChangeLog());
+            return position == 0 ? UNBOUNDED : fromLogPosition(position);
         }
         Matcher matcher = SYNTAX.matcher(text);
         try {

@@ -2,10 +2,8 @@ package org.dunmore.weft.server.client.timeline;
 
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Retractions;
-import org.dunmore.weft.core.view.RoomView;
 
 /**
  * What a client has received of a joined room.
@@ -13,11 +11,11 @@ import org.dunmore.weft.core.view.RoomView;
  * @param position the log position of the first event that it has not received
  * @param retractionIndex the index of the first of the room's retractions that it has not received
  */
-record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCount unread) {
+record RoomCursor(int position, int retractionIndex, StateCursor state) {
     static final int NONE = -1;
 
     /** The cursor of a client that needs the whole room. */
-    static final RoomCursor START = new RoomCursor(0, 0, StateCursor.EMPTY, UnreadCount.UNKNOWN);
+    static final RoomCursor START = new RoomCursor(0, 0, StateCursor.EMPTY);
 
     /**
      * The client holds each event of the state of {@code frontier} that lies below its position, except as follows.
@@ -25,11 +23,19 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
      * @param roomLength a length of the log at which {@code frontier} existed
      * @param correctionPosition from this position on, timeline events may have overwritten that state; or NONE
      * @param resumePosition from this position on, state events did not fit in the last response; or NONE
-     * @param hasAllMembers false if lazy loading left out member events
+     * @param hasAllMembers whether a client that loads members lazily was sent all of them
      */
     record StateCursor(
             int frontier, int roomLength, int correctionPosition, int resumePosition, boolean hasAllMembers) {
         static final StateCursor EMPTY = new StateCursor(StateGraph.EMPTY_FRONTIER, 0, NONE, NONE, false);
+    }
+
+    /** Returns the cursor of a client that has all of {@code version}. */
+    static RoomCursor fromVersion(ChangeLog.RoomVersion version) {
+        return new RoomCursor(
+                version.length(),
+                version.retractionCount(),
+                new StateCursor(version.frontier(), version.length(), NONE, NONE, false));
     }
 
     static RoomCursor read(ByteReader reader) {
@@ -42,8 +48,7 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
                         position + (int) reader.readSignedVarlong(),
                         reader.readVarint() - 1,
                         reader.readVarint() - 1,
-                        reader.readBoolean()),
-                new UnreadCount((int) reader.readSignedVarlong(), reader.readVarint()));
+                        reader.readBoolean()));
     }
 
     void write(ByteWriter writer) {
@@ -52,16 +57,6 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
         writer.writeVarint(state.correctionPosition + 1L)
                 .writeVarint(state.resumePosition + 1L)
                 .writeBoolean(state.hasAllMembers);
-        writer.writeSignedVarint(unread.readPosition()).writeVarint(unread.count());
-    }
-
-    /** Returns whether the client has all of the room as it is now. The user was then joined, and still is. */
-    boolean isCurrent(RoomView view) {
-        Room room = view.getRoom();
-        return position == room.getLength()
-                && state.roomLength == position
-                && state.frontier == room.getCurrentFrontier()
-                && !hasBacklog(view.getRetractions());
     }
 
     /** Returns whether state events or synthetic redactions are still to be sent. */
@@ -73,6 +68,6 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, UnreadCo
     }
 
     RoomCursor forgetState() {
-        return new RoomCursor(position, retractionIndex, StateCursor.EMPTY, UnreadCount.UNKNOWN);
+        return new RoomCursor(position, retractionIndex, StateCursor.EMPTY);
     }
 }

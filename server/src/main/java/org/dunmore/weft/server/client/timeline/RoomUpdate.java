@@ -2,10 +2,12 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Retractions;
@@ -24,6 +26,11 @@ final class RoomUpdate {
     private final RoomReader reader;
     private final SyncOptions options;
     private final Room room;
+    private final SyncRoom syncRoom;
+
+    /** Whether the client may hold events beyond its cursor. */
+    private final boolean resynchronized;
+
     private final StateUpdate state;
     private final List<RenderedEvent> timeline = new ArrayList<>();
 
@@ -41,46 +48,93 @@ final class RoomUpdate {
     private RoomSummaries.@Nullable Summary summary;
     private HistoryToken previousBatch = HistoryToken.UNBOUNDED;
     private RoomCursor cursor = RoomCursor.START;
-    private UnreadCount unread = UnreadCount.UNKNOWN;
+    private @Nullable UnreadCount unread;
     private boolean isWindow;
     private boolean limited;
+
+    /** Whether the unread count may have changed through a message, redaction or receipt that the filter omits. */
     private boolean unreadChanged;
+
     private int byteCount;
 
-    RoomUpdate(RoomReader reader, SyncOptions options) {
+    RoomUpdate(RoomReader reader, SyncOptions options, boolean resynchronized) {
         this.reader = reader;
         this.options = options;
+        this.resynchronized = resynchronized;
         room = reader.getRoom();
+        syncRoom = reader.services().registry().getRoom(room.getNumber());
         state = new StateUpdate(reader, options);
     }
 
-    /** Reads the latest events below {@code endPosition}, in the history order, which must be indexed. */
+    /** Reads the window below {@code endPosition} of a room that is new to the client. The order must be indexed. */
     void readWindow(int endPosition) {
+        int retractionCount =
+                reader.services().registry().searchRetractions(syncRoom).getCount();
+        addWindow(new RoomCursor(0, retractionCount, RoomCursor.StateCursor.EMPTY), endPosition);
+    }
+
+    /**
+     * Reads a window in place of the backlog that follows {@code since}, after synthetic redactions of the events that
+     * the client may hold. Returns false, having read nothing, if the backlog is not indexed by {@code deadlineNanos}.
+     */
+    boolean skipToWindow(RoomCursor since, int maxBytes, long deadlineNanos) {
+        SkippedRange range = SkippedRange.findRange(
+                reader, syncRoom.messages(), since.position(), getHeldEndPosition(since), deadlineNanos);
+        if (range == null) {
+            return false;
+        }
+        cursor = new RoomCursor(since.position(), readRetractions(since, maxBytes), since.state());
+        previousBatch = HistoryToken.fromLogPosition(since.position());
+        Retractions retractions = reader.view().getRetractions();
+        // After the window, the remaining retractions would be sent for the skipped events too.
+        if (cursor.retractionIndex() == retractions.getCount() && !retractions.isSearchPending()) {
+            addWindow(cursor, range.endPosition());
+            IntSet windowPositions = IntOpenHashSet.toSet(timeline.stream().mapToInt(RenderedEvent::position));
+            range.redactions().stream()
+                    .filter(redaction -> !windowPositions.contains(redaction.causePosition())
+                            && reader.view()
+                                            .showEvent(
+                                                    redaction.causePosition(),
+                                                    reader.view().createDependencies())
+                                    != null)
+                    .forEach(this::addRetraction);
+            timeline.addAll(0, trailingEvents);
+            trailingEvents.clear();
+        }
+        return true;
+    }
+
+    /** Adds the last events of the history order below {@code endPosition}, back to the last one that the client holds. */
+    private void addWindow(RoomCursor since, int endPosition) {
+        HistoryToken end = HistoryToken.fromLogPosition(endPosition);
         HistoryScan scan = new HistoryScan(
-                HistoryToken.fromLogPosition(endPosition),
-                HistoryToken.UNBOUNDED,
-                true,
-                options.timeline().limit(),
-                options.timeline());
+                end, HistoryToken.UNBOUNDED, true, options.timeline().limit(), options.timeline());
         boolean complete = false;
         while (!complete) {
             complete = scan.readSlice(reader);
         }
-        timeline.addAll(scan.getEvents().reversed());
-        int droppedCount = state.countMisleadingEvents(timeline, endPosition);
-        previousBatch = droppedCount == 0
-                ? scan.getCursor()
-                : new HistoryToken(
-                        room.getEvent(timeline.get(droppedCount - 1).position()).getId(), false, endPosition);
-        timeline.subList(0, droppedCount).clear();
+        // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
+        timeline.addAll(scan.getEvents().stream()
+                .takeWhile(event -> event.position() >= since.position())
+                .toList()
+                .reversed());
+        timeline.subList(0, state.countMisleadingEvents(timeline, endPosition)).clear();
+        boolean isShortened = timeline.size() < scan.getEvents().size();
+        if (!isShortened) {
+            previousBatch = scan.getCursor();
+        } else if (timeline.isEmpty()) {
+            previousBatch = end;
+        } else {
+            previousBatch = new HistoryToken(
+                    room.getEvent(timeline.getFirst().position()).getId(), true, endPosition);
+        }
         isWindow = true;
-        limited = droppedCount > 0 || !scan.isExhausted();
-        state.addMissingState(RoomCursor.StateCursor.EMPTY, endPosition);
-        addLazyMembers(RoomCursor.StateCursor.EMPTY, endPosition);
+        limited = isShortened || !scan.isExhausted();
+        state.addSkippedState(since, endPosition);
+        addLazyMembers(since.state(), endPosition);
         state.rewindWindow(timeline);
-        unread = UnreadCount.countFromLog(reader, readReceiptPosition(), endPosition);
-        cursor = new RoomCursor(endPosition, reader.view().getRetractions().getCount(), state.renderEvents(), unread);
-        byteCount = RenderedEvent.countBytes(timeline);
+        cursor = new RoomCursor(endPosition, since.retractionIndex(), state.renderEvents());
+        byteCount += RenderedEvent.countBytes(timeline);
     }
 
     /**
@@ -88,19 +142,11 @@ final class RoomUpdate {
      *
      * @param maxBytes the page ends at the next chunk boundary after this size, and at once after twice this size
      * @param deadlineNanos the page ends at the next chunk boundary after this value of {@link System#nanoTime}
-     * @param resynchronized whether the client may hold events beyond its cursor
      */
-    void readPage(RoomCursor since, int maxBytes, long deadlineNanos, boolean resynchronized) {
+    void readPage(RoomCursor since, int maxBytes, long deadlineNanos) {
         int startPosition = since.position();
-        int readPosition = readReceiptPosition();
-        unread = readPosition == since.unread().readPosition()
-                ? since.unread()
-                : UnreadCount.countFromLog(reader, readPosition, startPosition);
         int endPosition = Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
         int position = startPosition;
-        // Without any share of the response, a long backlog does not advance, and so stays at a chunk boundary.
-        endPosition =
-                maxBytes == 0 && endPosition - startPosition > RenderCache.CHUNK_LENGTH ? startPosition : endPosition;
         while (position < endPosition) {
             if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
                 position += RenderCache.CHUNK_LENGTH;
@@ -116,17 +162,31 @@ final class RoomUpdate {
                 break;
             }
         }
-        int retractionIndex =
-                readRetractions(since.retractionIndex(), resynchronized ? Integer.MAX_VALUE : startPosition, maxBytes);
+        int retractionIndex = readRetractions(since, maxBytes);
         previousBatch = HistoryToken.fromLogPosition(startPosition);
         state.addMissingState(since.state(), startPosition);
         IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
         chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
         state.addPage(stateRows, position, shownPositions);
         addLazyMembers(since.state(), startPosition);
-        unreadChanged =
-                unread.count() != since.unread().count() || since.unread().equals(UnreadCount.UNKNOWN);
-        cursor = new RoomCursor(position, retractionIndex, state.renderEvents(), unread);
+        cursor = new RoomCursor(position, retractionIndex, state.renderEvents());
+    }
+
+    /** Counts the unread messages below the cursor until {@code deadlineNanos}, and returns whether that is complete. */
+    boolean countUnreadSlice(SyncUser user, long deadlineNanos) {
+        RoomReader currentReader = unread == null ? reader : reader.services().openReader(reader.viewer(), room);
+        if (!currentReader.access().isJoined()) {
+            return true;
+        }
+        if (unread == null) {
+            unread = new UnreadCount(
+                    reader, syncRoom.messages(), cursor.position(), user.unreadCounts.get(room.getNumber()));
+        }
+        boolean complete = unread.countSlice(currentReader, syncRoom.messages(), deadlineNanos);
+        if (complete) {
+            user.unreadCounts.put(room.getNumber(), unread);
+        }
+        return complete;
     }
 
     /** Adds the account data and receipts that were stamped after {@code streamPosition}. */
@@ -136,6 +196,7 @@ final class RoomUpdate {
             return;
         }
         String userId = reader.viewer().userId();
+        unreadChanged |= !userData.getReadMarkers(userId, room, streamPosition).isEmpty();
         if (options.roomAccountData().acceptsRoom(room.getId())) {
             accountData = options.roomAccountData().selectByType(userData.getAccountData(userId, room, streamPosition));
         }
@@ -211,9 +272,9 @@ final class RoomUpdate {
                 .endObject()
                 .writeEvents("account_data", accountData)
                 .writeEvents("ephemeral", ephemeralEvents);
-        output.beginObject("unread_notifications")
-                .writeNumber("notification_count", cursor.unread().count())
-                .endObject();
+        if (unread != null) {
+            unread.write(room, options.listsThreadCounts(), output);
+        }
         if (summary != null) {
             summary.write(reader.viewer(), output);
         }
@@ -226,7 +287,8 @@ final class RoomUpdate {
                 ? reader.services().pageCache().getEvent(reader.view(), position)
                 : null;
         if (event != null) {
-            unread = unread.addEvent(position, event.sender(), event.type(), reader.viewer());
+            unreadChanged |=
+                    MessageIndex.isMessageType(event.type()) || event.type().equals(EventTypes.REDACTION);
             if (options.timeline().acceptsRoom(room.getId())
                     && options.timeline().acceptsEvent(event)) {
                 timeline.add(event);
@@ -237,7 +299,7 @@ final class RoomUpdate {
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
     private boolean addWholeChunk(int position, int maxBytes) {
-        WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks() && unread.readPosition() < position
+        WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks()
                 ? reader.services().chunkCache().findChunk(reader.view(), options.coding(), position)
                 : null;
         // An event of the viewer may need a transaction ID.
@@ -247,7 +309,6 @@ final class RoomUpdate {
             return false;
         }
         stateRows.addAll(chunk.stateRows());
-        unread = new UnreadCount(unread.readPosition(), unread.count() + chunk.messageCount());
         if (chunk.json().inputLength() > 0) {
             chunks.add(chunk);
             byteCount += chunk.json().inputLength();
@@ -267,26 +328,32 @@ final class RoomUpdate {
         return senders;
     }
 
-    /** Adds synthetic redactions for the events below {@code heldEndPosition}, and returns the next index. */
-    private int readRetractions(int startIndex, int heldEndPosition, int maxBytes) {
-        Retractions retractions = reader.view().getRetractions();
-        if (retractions.isSearchPending()) {
-            retractions.searchSlice();
-        }
-        int endIndex = Math.min(retractions.getCount(), startIndex + 1 + maxBytes / RETRACTION_BYTES);
-        for (int index = startIndex; index < endIndex; index++) {
+    /** Adds synthetic redactions for the retractions that follow {@code since}, and returns the next index. */
+    private int readRetractions(RoomCursor since, int maxBytes) {
+        Retractions retractions = reader.services().registry().searchRetractions(syncRoom);
+        int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + 1 + maxBytes / RETRACTION_BYTES);
+        for (int index = since.retractionIndex(); index < endIndex; index++) {
             Retractions.Retraction retraction = retractions.getRetraction(index);
-            int position = retraction.targetPosition();
-            if (position < heldEndPosition
-                    && reader.access().canSee(position)
-                    && !reader.view().isShownInFull(position)) {
-                RenderedEvent event = EventRenderer.renderRetraction(
-                        room.getEvent(position), room.getEvent(retraction.causePosition()));
-                trailingEvents.add(event);
-                byteCount += event.json().length;
+            if (retraction.targetPosition() < getHeldEndPosition(since)) {
+                addRetraction(retraction);
             }
         }
         return endIndex;
+    }
+
+    private void addRetraction(Retractions.Retraction retraction) {
+        int position = retraction.targetPosition();
+        if (reader.access().canSee(position) && !reader.view().isShownInFull(position)) {
+            RenderedEvent event =
+                    EventRenderer.renderRetraction(room.getEvent(position), room.getEvent(retraction.causePosition()));
+            trailingEvents.add(event);
+            byteCount += event.json().length;
+        }
+    }
+
+    /** Returns the position from which on a client with the cursor {@code since} holds no event. */
+    private int getHeldEndPosition(RoomCursor since) {
+        return resynchronized ? Integer.MAX_VALUE : since.position();
     }
 
     private void addLazyMembers(RoomCursor.StateCursor since, int endPosition) {
@@ -298,9 +365,5 @@ final class RoomUpdate {
                 summary = newSummary;
             }
         }
-    }
-
-    private int readReceiptPosition() {
-        return reader.services().userData().getReadPosition(reader.viewer().userId(), room);
     }
 }

@@ -63,13 +63,33 @@ final class StateUpdate {
     /** Adds the state below {@code endPosition} that a client with {@code cursor} lacks. */
     void addMissingState(RoomCursor.StateCursor cursor, int endPosition) {
         // In a long backlog, every member once is less than the senders of each page, which no other client shares.
-        boolean addsAllMembers = !cursor.hasAllMembers()
+        boolean addsAllMembers = options.state().lazyLoadMembers()
+                && !cursor.hasAllMembers()
                 && cursor.frontier() != StateGraph.EMPTY_FRONTIER
                 && reader.access().getEndPosition() - endPosition > Math.max(MIN_LONG_BACKLOG, target.size());
-        hasAllMembers = cursor.hasAllMembers()
-                || addsAllMembers
-                || (cursor.frontier() == StateGraph.EMPTY_FRONTIER
-                        && !options.state().lazyLoadMembers());
+        addMissingState(cursor, endPosition, addsAllMembers);
+    }
+
+    /** Adds the state below {@code endPosition} for a client that skips the log from its {@code cursor} to there. */
+    void addSkippedState(RoomCursor cursor, int endPosition) {
+        if (cursor.state().frontier() == StateGraph.EMPTY_FRONTIER && cursor.position() == 0) {
+            addMissingState(cursor.state(), endPosition, false);
+            return;
+        }
+        addMissingState(cursor.state(), cursor.position(), false);
+        addRange(cursor.position(), endPosition);
+    }
+
+    private void addRange(int startPosition, int endPosition) {
+        target.forEach(event -> {
+            if (event.getPosition() >= startPosition && event.getPosition() < endPosition) {
+                addEvent(event);
+            }
+        });
+    }
+
+    private void addMissingState(RoomCursor.StateCursor cursor, int endPosition, boolean addsAllMembers) {
+        hasAllMembers = cursor.hasAllMembers() || addsAllMembers;
         int startPosition = addsAllMembers ? 0 : cursor.resumePosition();
         if (cursor.frontier() != reader.access().getStateFrontier()) {
             boolean skipsMembers = options.state().lazyLoadMembers() && cursor.frontier() == StateGraph.EMPTY_FRONTIER;
@@ -84,11 +104,7 @@ final class StateUpdate {
             });
         }
         if (startPosition != RoomCursor.NONE) {
-            target.forEach(event -> {
-                if (event.getPosition() >= startPosition && event.getPosition() < endPosition) {
-                    addEvent(event);
-                }
-            });
+            addRange(startPosition, endPosition);
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
             ChunkCache chunkCache = reader.services().chunkCache();

@@ -1,287 +1,336 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
-import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to answer a sync request: what the client lacks, up to the limits of one response. */
+/**
+ * One attempt to answer a sync request: what the client lacks, up to the limits of one response. It reads the rooms
+ * that changed, in slices. A room that it does not complete, or that changes meanwhile, is pending in the next token.
+ */
 final class SyncBatch {
-
-    /** Rooms that are new to the client wait for the next response once this size or time is reached. */
+    /** Further windows wait for the next response once it has this size. */
     private static final int WINDOW_BYTES = 2 << 20;
 
-    /** The usual size of the JSON around the events of a room, and around the rooms. */
-    private static final int ENVELOPE_BYTES = 256;
+    /** Pages up to this length go ahead of new rooms and of longer backlogs. */
+    private static final int MAX_SHORT_BACKLOG = RenderCache.CHUNK_LENGTH;
 
-    /** Most bytes of a backlog are in chunks, which do not pass through the buffer. */
-    private static final int MAX_BACKLOG_BUFFER_BYTES = 16 << 10;
-
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    private static final Comparator<Page> BACKLOG_ORDER = Comparator.comparingInt(Page::countBacklog);
+    private static final Comparator<PlannedRoom> BACKLOG_ORDER = Comparator.comparingInt(PlannedRoom::backlog);
 
     private final TimelineServices services;
+    private final SyncRegistry registry;
     private final Viewer viewer;
     private final SyncUser user;
     private final SyncOptions options;
     private final SyncToken since;
-    private final boolean isInitial;
     private final boolean skipsBacklogs;
+    private final boolean resendsState;
     private final int maxPageBytes;
-    private final long startNanos = System.nanoTime();
-    private final InviteUpdates invites;
-    private final List<RoomCursors.Change> cursorChanges = new ArrayList<>();
-    private final List<Page> pages = new ArrayList<>();
-    private final List<Window> windows = new ArrayList<>();
-    private final List<RoomUpdate> joinedRooms = new ArrayList<>();
-    private final List<RoomUpdate> leftRooms = new ArrayList<>();
+    private final long changeNumber;
+    private final long streamPosition;
+    private final IntIterator unplannedRoomNumbers;
+    private final PriorityQueue<PlannedRoom> plannedRooms = new PriorityQueue<>(BACKLOG_ORDER);
+    private final Map<Integer, RoomProgress> pendingRooms = new HashMap<>();
 
-    /** The rooms that end with the user's member event alone, because the user may read nothing else. */
-    private final Map<RoomId, RenderedEvent> closedRooms = new LinkedHashMap<>();
+    /** The rooms that are or will be in the section {@code join} or {@code leave}. */
+    private final Set<RoomId> timelineRoomIds = new HashSet<>();
 
-    /** The rooms that get their first cursor in this or a later response. */
-    private final Set<RoomId> newRoomIds = new HashSet<>();
+    private final SyncResponse response;
 
-    private final List<byte[]> accountData;
-    private final SyncToken nextToken;
+    /** The last room that was read, until its unread count is complete. */
+    private @Nullable RoomUpdate uncountedUpdate;
+
+    private long deadlineNanos;
     private long latestJoinTimestamp;
-    private int byteCount;
     private boolean hasBacklog;
 
-    private record Page(RoomReader reader, RoomCursor cursor, long streamPosition) {
-        int countBacklog() {
-            return reader.access().getEndPosition() - cursor.position();
-        }
-    }
+    private record PlannedRoom(SyncRoom room, RoomProgress progress, int backlog) {}
 
-    private record Window(RoomReader reader, int endPosition) {}
-
-    /** {@code sinceToken} is null in an initial sync. With {@code skipsBacklogs}, no long backlog advances. */
+    /** With {@code skipsBacklogs}, no long backlog advances. */
     SyncBatch(
             TimelineServices services,
             Viewer viewer,
             SyncUser user,
             SyncOptions options,
-            @Nullable SyncToken sinceToken,
+            SyncToken since,
             boolean skipsBacklogs) {
-        this.skipsBacklogs = skipsBacklogs;
         this.services = services;
         this.viewer = viewer;
         this.user = user;
         this.options = options;
-        isInitial = sinceToken == null;
+        this.since = since;
+        this.skipsBacklogs = skipsBacklogs;
+        registry = services.registry();
+        resendsState = options.fullState() || since.kind() == SyncToken.Kind.ROLLED_BACK;
         maxPageBytes = skipsBacklogs
                 ? RoomUpdate.TYPICAL_CHUNK_BYTES
                 : services.pageSizes().getMaxBytes(viewer);
-        since = Objects.requireNonNullElse(sinceToken, SyncToken.EMPTY);
-        invites = new InviteUpdates(since.invites());
         latestJoinTimestamp = since.latestJoinTimestamp();
-        planRooms();
-        readPages();
-        readWindows();
-        readRemoteInvites();
-        long streamPosition = services.userData().getStreamPosition();
-        accountData = user.streamPosition <= since.streamPosition() && !isInitial
-                ? List.of()
-                : options.accountData()
-                        .selectByType(
-                                services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
-        nextToken = new SyncToken(
+        registry.updateMemberships(user);
+        changeNumber = registry.getChangeLog().issueNumber();
+        streamPosition = services.userData().getStreamPosition();
+        unplannedRoomNumbers =
+                registry.listChangedRooms(user, since, resendsState).iterator();
+        response = new SyncResponse(new InviteUpdates(since.invites()));
+        if (user.streamPosition > since.streamPosition()) {
+            response.accountData = options.accountData()
+                    .selectByType(services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
+        }
+    }
+
+    /**
+     * Works for a few milliseconds, and returns whether all rooms are read or deferred.
+     *
+     * @param endsEarly whether to defer the remaining rooms at the end of the slice, unless the response is empty
+     */
+    boolean readSlice(boolean endsEarly) {
+        deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
+        boolean isFirstStep = true;
+        while (uncountedUpdate != null || unplannedRoomNumbers.hasNext() || !plannedRooms.isEmpty()) {
+            if (!isFirstStep && isLate() && !defersRemainingRooms(endsEarly)) {
+                return false;
+            }
+            isFirstStep = false;
+            if (unplannedRoomNumbers.hasNext()) {
+                planRoom(registry.getRoom(unplannedRoomNumbers.nextInt()));
+            } else if (defersRemainingRooms(endsEarly)) {
+                plannedRooms.forEach(this::deferRoom);
+                plannedRooms.clear();
+            } else if (uncountedUpdate == null) {
+                readRoom(plannedRooms.remove());
+            }
+            if (uncountedUpdate != null && uncountedUpdate.countUnreadSlice(user, deadlineNanos)) {
+                uncountedUpdate = null;
+            }
+        }
+        return true;
+    }
+
+    /** Adds the invites, and returns the response's token. Call it once, in the task of the last slice. */
+    SyncToken finishBatch() {
+        readInvites();
+        return new SyncToken(
+                SyncToken.Kind.EXACT,
+                changeNumber,
+                streamPosition,
                 latestJoinTimestamp,
                 since.replayTimestamp(),
-                streamPosition,
-                since.cursors().applyChanges(cursorChanges),
-                invites.selectInvites());
+                pendingRooms,
+                response.invites.selectInvites());
     }
 
-    SyncToken getNextToken() {
-        return nextToken;
-    }
-
-    /** Returns whether a request with {@link #getNextToken} would find work without a new event. */
+    /** Returns whether a request with the next token would find work without a new event. */
     boolean hasBacklog() {
         return hasBacklog;
     }
 
+    int getByteCount() {
+        return response.byteCount;
+    }
+
     boolean isEmpty() {
-        return joinedRooms.isEmpty()
-                && leftRooms.isEmpty()
-                && closedRooms.isEmpty()
-                && invites.isEmpty()
-                && accountData.isEmpty();
+        return response.isEmpty();
     }
 
     /** Prepares for the client's next request, if this response leaves a backlog. */
     void prefetchNextPages() {
         if (hasBacklog && !skipsBacklogs) {
-            services.pageSizes().recordPage(viewer, byteCount);
-            List<RoomUpdate> updates = joinedRooms.stream()
+            services.pageSizes().recordPage(viewer, response.byteCount);
+            List<RoomUpdate> updates = response.joinedRooms.stream()
                     .filter(update -> update.hasChunks() && update.hasBacklog())
                     .toList();
             updates.forEach(update -> update.prefetchNextPage(maxPageBytes / updates.size()));
         }
     }
 
-    /** {@code tokenText} is the text of {@link #getNextToken}. */
     Response toResponse(String tokenText) {
-        SyncOutput syncOutput = new SyncOutput(
-                options.coding(),
-                tokenText.length()
-                        + ENVELOPE_BYTES * (1 + joinedRooms.size())
-                        + Math.min(
-                                byteCount + byteCount / 64, hasBacklog ? MAX_BACKLOG_BUFFER_BYTES : Integer.MAX_VALUE));
-        JsonOutput output = syncOutput.getJson().beginObject();
-        output.writeString("next_batch", tokenText).writeEvents("account_data", accountData);
-        output.beginObject("rooms").beginObject("join");
-        joinedRooms.forEach(update -> update.write(syncOutput));
-        output.endObject().beginObject("leave");
-        leftRooms.forEach(update -> update.write(syncOutput));
-        closedRooms.forEach((roomId, event) -> output.beginObject(roomId.toString())
-                .writeEvents("timeline", List.of(event.json()))
-                .writeEvents(
-                        options.useStateAfter() ? "state_after" : "state",
-                        options.useStateAfter() ? List.of(event.json()) : List.of())
-                .endObject());
-        invites.write(output.endObject());
-        output.endObject().endObject();
-        return syncOutput.toResponse();
+        return response.toResponse(options, tokenText, hasBacklog);
     }
 
-    private void planRooms() {
-        RoomCursors cursors = since.cursors();
-        for (int roomNumber : services.registry().getRoomNumbers(viewer.userId(), user)) {
-            if (cursors.findCursor(roomNumber) == null) {
-                planRoom(services.registry().getRoom(roomNumber).view, null);
-            }
-        }
-        // A window may have been deferred with latestJoinTimestamp, which then needs the join of every room again.
-        boolean keepsCursors =
-                windows.isEmpty() && !options.fullState() && user.streamPosition <= since.streamPosition();
-        for (int index = 0; index < cursors.getCount(); index++) {
-            SyncRoom room = services.registry().getRoom(cursors.getRoomNumber(index));
-            RoomCursor cursor = cursors.getCursor(index);
-            if (!options.room().acceptsRoom(room.view.getRoom().getId())) {
-                cursorChanges.add(new RoomCursors.Change(cursors.getRoomNumber(index), null));
-            } else if (!keepsCursors || room.streamPosition > since.streamPosition() || !cursor.isCurrent(room.view)) {
-                planRoom(room.view, cursor);
-            }
-        }
+    private boolean isLate() {
+        return System.nanoTime() - deadlineNanos > 0;
     }
 
-    private void planRoom(RoomView view, @Nullable RoomCursor cursor) {
-        Room room = view.getRoom();
+    /** Returns whether the response is full, or should not wait for the long backlogs that remain. */
+    private boolean defersRemainingRooms(boolean endsEarly) {
+        if (uncountedUpdate != null || unplannedRoomNumbers.hasNext()) {
+            return false;
+        }
+        boolean isLongBacklog = plannedRooms.element().backlog > MAX_SHORT_BACKLOG;
+        return response.byteCount >= (isLongBacklog ? maxPageBytes : WINDOW_BYTES)
+                || (isLongBacklog && skipsBacklogs)
+                || ((isLongBacklog || endsEarly) && isLate() && !isEmpty());
+    }
+
+    private void planRoom(SyncRoom syncRoom) {
+        Room room = syncRoom.view().getRoom();
         if (!options.room().acceptsRoom(room.getId())) {
             return;
         }
-        ReadAccess access = isInitial
-                ? view.getAccess(viewer.userId())
-                : view.getAccess(viewer.userId()).extendToLogPrefix();
-        RoomReader reader = new RoomReader(services, viewer, view, access);
+        RoomProgress progress = registry.getProgress(since, viewer.userId(), room);
+        RoomCursor cursor = progress.cursor();
+        if (cursor != null && resendsState) {
+            progress = progress.withCursor(cursor.forgetState());
+        }
+        plannedRooms.add(new PlannedRoom(
+                syncRoom, progress, cursor == null ? MAX_SHORT_BACKLOG : room.getLength() - cursor.position()));
+    }
 
+    private void readRoom(PlannedRoom planned) {
+        ReadAccess access = planned.room.view().getAccess(viewer.userId());
+        RoomReader reader = new RoomReader(
+                services,
+                viewer,
+                planned.room.view(),
+                planned.progress.isInitial() ? access : access.extendToLogPrefix());
+        RoomCursor cursor = planned.progress.cursor();
         StateEvent join = access.findLatestJoin();
-        if (join != null) {
-            latestJoinTimestamp = Math.max(latestJoinTimestamp, join.getTimestamp());
+        if (join == null) {
+            if (cursor != null) {
+                timelineRoomIds.add(reader.getRoom().getId());
+                closeRoom(reader.getRoom().getId());
+            }
+            completeRoom(reader.getRoom(), null);
+            return;
         }
-        boolean isPending = access.getMembership() == Membership.INVITE || access.getMembership() == Membership.KNOCK;
-        if (cursor != null && join == null) {
-            cursorChanges.add(new RoomCursors.Change(room.getNumber(), null));
-            closeRoom(room.getId());
-            hasBacklog |= isPending;
-        } else if (cursor != null) {
-            pages.add(new Page(reader, options.fullState() ? cursor.forgetState() : cursor, since.streamPosition()));
-        } else if (join != null && !isInitial && join.getTimestamp() > since.latestJoinTimestamp()) {
-            // The window ends with a new join, and everything after it follows in pages.
-            windows.add(new Window(reader, join.getPosition() + 1));
-        } else if (join != null && access.isJoined() && join.getTimestamp() <= since.replayTimestamp()) {
-            pages.add(new Page(reader, RoomCursor.START, 0));
-        } else if (access.isJoined()
-                || (isInitial && options.includeLeave() && join != null && !isPending && !reader.isForgotten())) {
-            windows.add(new Window(reader, access.getEndPosition()));
+        latestJoinTimestamp = Math.max(latestJoinTimestamp, join.getTimestamp());
+        if (cursor != null) {
+            continueRoom(planned, reader, cursor);
         } else {
-            if (isPending && !services.userData().isInviteDeclined(viewer.userId(), room)) {
-                invites.addLocalInvite(reader);
-            }
-            return;
-        }
-        if (cursor == null) {
-            newRoomIds.add(room.getId());
+            startRoom(planned, reader, join);
         }
     }
 
-    /** Serves the shortest backlogs first, and divides what they leave among the rest, in shares that fit a chunk. */
-    private void readPages() {
-        pages.sort(BACKLOG_ORDER);
-        int remainingCount = pages.size();
-        for (Page page : pages) {
-            RoomUpdate update = new RoomUpdate(page.reader, options);
-            int freeBytes = skipsBacklogs && page.countBacklog() > RenderCache.CHUNK_LENGTH
-                    ? 0
-                    : Math.max(0, maxPageBytes - byteCount);
-            update.readPage(
-                    page.cursor,
-                    freeBytes == 0 ? 0 : Math.max(freeBytes / remainingCount--, RoomUpdate.TYPICAL_CHUNK_BYTES),
-                    startNanos + WorkQueue.TURN_NANOS,
-                    since.replayTimestamp() > 0);
-            update.readUserData(page.streamPosition);
-            addUpdate(page.reader, update);
+    /** Reads a room that the user has joined at some time, and that the client does not list as joined. */
+    private void startRoom(PlannedRoom planned, RoomReader reader, StateEvent join) {
+        ReadAccess access = reader.access();
+        boolean isInitial = planned.progress.isInitial();
+        boolean isNewJoin = !isInitial && isNewJoin(planned, join);
+        boolean isListedAsLeft = isInitial
+                && options.includeLeave()
+                && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN)
+                && !reader.isForgotten();
+        if (!isNewJoin && !access.isJoined() && !isListedAsLeft) {
+            completeRoom(reader.getRoom(), null);
+        } else if (!isInitial && join.getTimestamp() <= since.replayTimestamp()) {
+            continueRoom(planned, reader, RoomCursor.START);
+        } else if (reader.view().getOrder().indexSlice()) {
+            RoomUpdate update = new RoomUpdate(reader, options, false);
+            // After a new join, everything that follows it arrives in pages.
+            update.readWindow(isNewJoin ? join.getPosition() + 1 : access.getEndPosition());
+            addUpdate(planned, reader, update);
+        } else if (since.changeNumber() == SyncToken.INITIAL_NUMBER) {
+            plannedRooms.add(planned);
+        } else {
+            deferRoom(planned);
         }
     }
 
-    private void readWindows() {
-        for (Window window : windows) {
-            if (byteCount < WINDOW_BYTES
-                    && System.nanoTime() - startNanos < WINDOW_NANOS
-                    && window.reader.view().getOrder().indexSlice()) {
-                RoomUpdate update = new RoomUpdate(window.reader, options);
-                update.readWindow(window.endPosition);
-                update.readUserData(0);
-                addUpdate(window.reader, update);
-            } else {
-                hasBacklog = true;
-                latestJoinTimestamp = isInitial ? latestJoinTimestamp : since.latestJoinTimestamp();
-            }
+    /** Returns whether {@code join} reached this disk after the client last had all of the room. */
+    private boolean isNewJoin(PlannedRoom planned, StateEvent join) {
+        if (since.kind() == SyncToken.Kind.CURSOR_LIST && join.getTimestamp() > since.replayTimestamp()) {
+            return join.getTimestamp() > since.latestJoinTimestamp();
+        }
+        int roomNumber = planned.room.view().getRoom().getNumber();
+        return join.getPosition()
+                >= registry.getChangeLog()
+                        .getVersion(roomNumber, planned.progress.changeNumber())
+                        .length();
+    }
+
+    /** Divides the free bytes among the remaining rooms, in shares that fit a chunk. */
+    private void continueRoom(PlannedRoom planned, RoomReader reader, RoomCursor cursor) {
+        int freeBytes = maxPageBytes - response.byteCount;
+        int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
+        RoomUpdate update = new RoomUpdate(reader, options, since.replayTimestamp() > 0);
+        if (freeBytes <= 0) {
+            deferRoom(planned);
+        } else if (reader.access().getEndPosition() - cursor.position() <= options.maxBacklog()) {
+            update.readPage(cursor, maxBytes, deadlineNanos);
+            addUpdate(planned, reader, update);
+        } else if (update.skipToWindow(cursor, maxBytes, deadlineNanos)) {
+            addUpdate(planned, reader, update);
+        } else {
+            deferRoom(planned);
         }
     }
 
-    private void addUpdate(RoomReader reader, RoomUpdate update) {
-        byteCount += update.getByteCount();
-        hasBacklog |= update.hasBacklog();
-        boolean reachedEnd = update.getCursor().position() >= reader.access().getEndPosition();
-        if (!reader.access().isJoined() && reachedEnd) {
+    private void addUpdate(PlannedRoom planned, RoomReader reader, RoomUpdate update) {
+        Room room = reader.getRoom();
+        update.readUserData(planned.progress.cursor() == null ? 0 : planned.progress.streamPosition());
+        response.byteCount += update.getByteCount();
+        timelineRoomIds.add(room.getId());
+        if (!reader.access().isJoined()
+                && update.getCursor().position() >= reader.access().getEndPosition()) {
             update.addFinalMembership();
-            leftRooms.add(update);
-            cursorChanges.add(new RoomCursors.Change(reader.getRoom().getNumber(), null));
+            response.leftRooms.add(update);
+            completeRoom(room, null);
             return;
         }
-        cursorChanges.add(new RoomCursors.Change(reader.getRoom().getNumber(), update.getCursor()));
+        if (update.hasBacklog()) {
+            hasBacklog = true;
+            pendingRooms.put(
+                    room.getNumber(),
+                    new RoomProgress(
+                            planned.progress.changeNumber(),
+                            services.userData().getStreamPosition(),
+                            update.getCursor()));
+        } else {
+            completeRoom(room, update.getCursor());
+        }
         if (!update.isEmpty()) {
-            joinedRooms.add(update);
+            response.joinedRooms.add(update);
+            uncountedUpdate = update;
         }
     }
 
-    private void readRemoteInvites() {
-        for (RoomGateway.RemoteInvite invite : services.registry().getRemoteInvites(viewer.userId(), user)) {
-            if (reportsInvitesOf(invite.roomId())) {
-                invites.addRemoteInvite(invite);
+    /** Records that the client has all of {@code room} as it is now, which may be later than {@code changeNumber}. */
+    private void completeRoom(Room room, @Nullable RoomCursor cursor) {
+        ChangeLog changeLog = registry.getChangeLog();
+        if (changeLog.getLatestVersion(room.getNumber()).lastNumber() > changeNumber) {
+            pendingRooms.put(
+                    room.getNumber(),
+                    new RoomProgress(
+                            changeLog.issueNumber(), services.userData().getStreamPosition(), cursor));
+        }
+    }
+
+    private void deferRoom(PlannedRoom planned) {
+        Room room = planned.room.view().getRoom();
+        hasBacklog = true;
+        pendingRooms.put(room.getNumber(), planned.progress);
+        if (planned.progress.cursor() != null) {
+            timelineRoomIds.add(room.getId());
+        }
+    }
+
+    private void readInvites() {
+        registry.updateMemberships(user);
+        for (Room room : user.invitedRooms) {
+            if (reportsInvitesOf(room.getId()) && !services.userData().isInviteDeclined(viewer.userId(), room)) {
+                response.invites.addLocalInvite(services.openReader(viewer, room));
             }
         }
-        for (RoomId roomId : invites.getEndedRoomIds()) {
+        for (RoomGateway.RemoteInvite invite : registry.getRemoteInvites(user)) {
+            if (reportsInvitesOf(invite.roomId())) {
+                response.invites.addRemoteInvite(invite);
+            }
+        }
+        for (RoomId roomId : response.invites.getEndedRoomIds()) {
             if (reportsInvitesOf(roomId)) {
                 closeRoom(roomId);
             }
@@ -292,14 +341,14 @@ final class SyncBatch {
     private boolean reportsInvitesOf(RoomId roomId) {
         Room room = services.rooms().findRoom(roomId);
         return options.room().acceptsRoom(roomId)
-                && !newRoomIds.contains(roomId)
-                && (room == null || since.cursors().findCursor(room.getNumber()) == null);
+                && !timelineRoomIds.contains(roomId)
+                && (room == null || room.getCurrentState().getMembership(viewer.userId()) != Membership.JOIN);
     }
 
     private void closeRoom(RoomId roomId) {
         Room room = services.rooms().findRoom(roomId);
         StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, viewer.userId());
-        closedRooms.put(
+        response.closedRooms.put(
                 roomId,
                 room != null
                                 && member != null

@@ -1,10 +1,9 @@
 package org.dunmore.weft.server.client.timeline;
 
 import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -31,12 +30,16 @@ final class SyncEndpoint {
     /** A user's last options are kept only up to this size, because no buffer limit covers them. */
     private static final int MAX_CACHED_OPTIONS_BYTES = 4096;
 
+    /** While the unfinished responses of all users hold more, each is sent with the rooms that it has. */
+    private static final int MAX_UNFINISHED_BYTES = 8 << 20;
+
     private static final long BUSY_RETRY_MILLIS = 1000;
 
     private final TimelineServices services;
     private final EventLoop eventLoop;
     private final PollInterval pollInterval;
     private final TimeSource time;
+    private long unfinishedBytes;
 
     SyncEndpoint(TimelineServices services, EventLoop eventLoop, PollInterval pollInterval, TimeSource time) {
         this.pollInterval = pollInterval;
@@ -54,13 +57,10 @@ final class SyncEndpoint {
         }
         SyncOptions.Parsed parsed = SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions);
         user.lastOptions = parsed.retainedBytes() <= MAX_CACHED_OPTIONS_BYTES ? parsed : null;
-        request.addRetainedBytes(parsed.retainedBytes());
+        SyncToken token = getToken(request, viewer, user);
+        request.addRetainedBytes(parsed.retainedBytes() + token.estimateRetainedBytes());
         Poll poll = new Poll(
-                viewer,
-                user,
-                parsed.options(),
-                findToken(request, viewer, user),
-                request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
+                viewer, user, parsed.options(), token, request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
         poll.scheduleCheck();
@@ -72,10 +72,10 @@ final class SyncEndpoint {
                 + TimeUnit.NANOSECONDS.toMillis(ADDED_POLL_INTERVALS * pollInterval.getNanos());
     }
 
-    private @Nullable SyncToken findToken(Request request, Viewer viewer, SyncUser user) {
+    private SyncToken getToken(Request request, Viewer viewer, SyncUser user) {
         String since = request.findQueryParameter("since");
         if (since == null || since.isEmpty()) {
-            return null;
+            return SyncToken.INITIAL;
         }
         SyncToken token = user.takeIssuedToken(since);
         return token != null ? token : services.tokens().parseToken(since, viewer, "since");
@@ -94,14 +94,20 @@ final class SyncEndpoint {
         private long earliestMillis;
 
         /** Advances past events that the client is not shown. */
-        private @Nullable SyncToken token;
+        private SyncToken token;
+
+        /** Non-null between two slices of a batch. */
+        private @Nullable SyncBatch unfinishedBatch;
+
+        /** The user's {@code wakeCount} at the start of the last batch. */
+        private int batchWakeCount;
 
         private boolean closed;
 
         /** Non-null while it is in the queue. */
         private @Nullable Runnable bulkTask;
 
-        Poll(Viewer viewer, SyncUser user, SyncOptions options, @Nullable SyncToken token, int timeoutMillis) {
+        Poll(Viewer viewer, SyncUser user, SyncOptions options, SyncToken token, int timeoutMillis) {
             this.viewer = viewer;
             this.user = user;
             this.options = options;
@@ -120,7 +126,7 @@ final class SyncEndpoint {
         public void scheduleCheck() {
             if (countBacklog() > MAX_LIVE_BACKLOG) {
                 queueBulkTask();
-                if (token == null || options.fullState() || !isLongPoll) {
+                if (isImmediate() || !isLongPoll) {
                     return;
                 }
             }
@@ -137,7 +143,7 @@ final class SyncEndpoint {
                         TimeUnit.MILLISECONDS);
                 earliestMillis = now;
             } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
-                tryResponding();
+                tryResponding(false);
             }
         }
 
@@ -145,24 +151,31 @@ final class SyncEndpoint {
             if (bulkTask == null && !closed) {
                 bulkTask = () -> {
                     bulkTask = null;
-                    tryResponding();
+                    tryResponding(true);
                 };
                 services.workQueue().addBulkTask(viewer.userId(), bulkTask);
             }
         }
 
         /** While the request is queued for a bulk turn, it is answered only if rooms without a long backlog have updates. */
-        private void tryResponding() {
+        private void tryResponding(boolean isBulkTurn) {
             if (closed) {
                 return;
             }
             try {
                 // The access token may have been revoked during the wait.
                 services.userData().requireValidToken(viewer);
-                if (token == null && !indexJoinedRooms()) {
-                    queueBulkTask();
+                SyncBatch batch = unfinishedBatch;
+                if (batch == null) {
+                    user.removeWaiter(this);
+                    batch = new SyncBatch(services, viewer, user, options, token, bulkTask != null);
+                    batchWakeCount = user.wakeCount;
+                }
+                releaseBatch();
+                if (batch.readSlice(unfinishedBytes > MAX_UNFINISHED_BYTES)) {
+                    handleBatch(batch);
                 } else {
-                    handleBatch(new SyncBatch(services, viewer, user, options, token, bulkTask != null));
+                    suspendBatch(batch, isBulkTurn);
                 }
             } catch (RuntimeException e) {
                 close();
@@ -170,9 +183,31 @@ final class SyncEndpoint {
             }
         }
 
+        private void suspendBatch(SyncBatch batch, boolean isBulkTurn) {
+            unfinishedBatch = batch;
+            unfinishedBytes += batch.getByteCount();
+            if (isBulkTurn) {
+                queueBulkTask();
+            } else {
+                services.workQueue().addLiveTask(viewer.userId(), () -> {
+                    if (unfinishedBatch != null) {
+                        tryResponding(false);
+                    }
+                });
+            }
+        }
+
+        private void releaseBatch() {
+            if (unfinishedBatch != null) {
+                unfinishedBytes -= unfinishedBatch.getByteCount();
+                unfinishedBatch = null;
+            }
+        }
+
         void close() {
             if (!closed) {
                 closed = true;
+                releaseBatch();
                 user.pollCount--;
                 user.removeWaiter(this);
                 if (bulkTask != null) {
@@ -181,39 +216,33 @@ final class SyncEndpoint {
             }
         }
 
+        private boolean isImmediate() {
+            return token.changeNumber() == SyncToken.INITIAL_NUMBER || options.fullState();
+        }
+
+        /** Returns the number of events that the client lacks in its joined rooms, or some number above the live limit. */
         private long countBacklog() {
-            if (token == null || options.fullState()) {
+            if (isImmediate() || token.kind() != SyncToken.Kind.EXACT) {
                 return Long.MAX_VALUE;
             }
-            long backlog = 0;
-            RoomCursors cursors = token.cursors();
-            for (int index = 0; index < cursors.getCount(); index++) {
-                SyncRoom room = services.registry().getRoom(cursors.getRoomNumber(index));
-                backlog += room.view.getRoom().getLength()
-                        - cursors.getCursor(index).position();
+            SyncRegistry registry = services.registry();
+            IntList roomNumbers = registry.listChangedRooms(user, token, false);
+            long backlog = roomNumbers.size() > MAX_LIVE_BACKLOG ? roomNumbers.size() : 0;
+            for (int index = 0; index < roomNumbers.size() && backlog <= MAX_LIVE_BACKLOG; index++) {
+                SyncRoom room = registry.getRoom(roomNumbers.getInt(index));
+                if (room.subscribers().contains(user) || user.hasMembershipChange) {
+                    backlog += room.view().getRoom().getLength()
+                            - token.getPosition(roomNumbers.getInt(index), registry.getChangeLog());
+                }
             }
             return backlog;
         }
 
-        private boolean indexJoinedRooms() {
-            long startNanos = System.nanoTime();
-            for (Room room : services.registry().getJoinedRooms(viewer.userId())) {
-                HistoryOrder order = services.views().getView(room).getOrder();
-                if (order.getBacklog() > MAX_LIVE_BACKLOG
-                        && (System.nanoTime() - startNanos > WorkQueue.TURN_NANOS || !order.indexSlice())) {
-                    return false;
-                }
-            }
-            return true;
-        }
-
         private void handleBatch(SyncBatch batch) {
             long now = time.getMonotonicMillis();
-            boolean isDue = token == null
-                    || options.fullState()
-                    || !batch.isEmpty()
-                    || (now >= deadlineMillis && !batch.hasBacklog());
-            token = batch.getNextToken();
+            boolean wasImmediate = isImmediate();
+            token = batch.finishBatch();
+            boolean isDue = wasImmediate || !batch.isEmpty() || (now >= deadlineMillis && !batch.hasBacklog());
             if (isDue) {
                 String tokenText = services.tokens().formatToken(token, viewer);
                 user.setIssuedToken(tokenText, token);
@@ -227,8 +256,9 @@ final class SyncEndpoint {
                 queueBulkTask();
             }
             user.removeWaiter(this);
-            if (now < deadlineMillis) {
-                services.registry().subscribeUser(user, token.cursors());
+            if (user.wakeCount != batchWakeCount) {
+                scheduleCheck();
+            } else if (now < deadlineMillis) {
                 user.addWaiter(this);
             }
         }

@@ -9,7 +9,11 @@ import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The parameters of a /sync request, other than {@code since} and {@code timeout}. */
+/**
+ * The parameters of a /sync request, other than {@code since} and {@code timeout}.
+ *
+ * @param maxBacklog a client that is more events behind in a room gets a window
+ */
 record SyncOptions(
         EventFilter room,
         EventFilter timeline,
@@ -17,10 +21,14 @@ record SyncOptions(
         EventFilter ephemeral,
         EventFilter roomAccountData,
         EventFilter accountData,
+        int maxBacklog,
+        boolean listsThreadCounts,
         boolean includeLeave,
         boolean fullState,
         boolean useStateAfter,
         ContentCoding coding) {
+    private static final String GAPLESS_FLAG = "org.dunmore.weft.gapless";
+    private static final int MAX_PARTIAL_VIEW_BACKLOG = 1000;
 
     /** Options with the value of the parameter {@code filter}. A stored filter never changes. */
     record Parsed(String filterText, SyncOptions options, int retainedBytes) {}
@@ -63,9 +71,23 @@ record SyncOptions(
                 EventFilter.fromJson(EventFilter.getSection(room, "ephemeral")),
                 EventFilter.fromJson(EventFilter.getSection(room, "account_data")),
                 EventFilter.fromJson(EventFilter.getSection(filter, "account_data")),
+                findMaxBacklog(room),
+                EventFilter.getFlag(EventFilter.getSection(room, "timeline"), "unread_thread_notifications"),
                 EventFilter.getFlag(room, "include_leave"),
                 fullState,
                 useStateAfter,
                 coding);
+    }
+
+    /** A filter with a timeline limit or lazy loading asks for a partial view, unless it sets {@link #GAPLESS_FLAG}. */
+    private static int findMaxBacklog(JsonNode room) {
+        JsonNode timeline = EventFilter.getSection(room, "timeline");
+        JsonNode limit = timeline.path("limit");
+        boolean isPartialView = limit.isNumber()
+                || EventFilter.getFlag(timeline, "lazy_load_members")
+                || EventFilter.getFlag(EventFilter.getSection(room, "state"), "lazy_load_members");
+        return EventFilter.getFlag(timeline, GAPLESS_FLAG) || !isPartialView
+                ? Integer.MAX_VALUE
+                : Math.max(MAX_PARTIAL_VIEW_BACKLOG, limit.isNumber() ? limit.intValue(Integer.MAX_VALUE) : 0);
     }
 }

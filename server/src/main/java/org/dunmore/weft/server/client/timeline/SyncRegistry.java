@@ -4,14 +4,25 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.MembershipIndex;
+import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
+import org.jspecify.annotations.Nullable;
 
 /** The users and rooms that /sync has served since the start. It routes each change to the requests that wait for it. */
 final class SyncRegistry {
@@ -20,6 +31,8 @@ final class SyncRegistry {
     private final UserDataSource userData;
     private final WorkQueue workQueue;
     private final MembershipIndex memberships;
+    private final ChangeLog changeLog;
+    private final SizedCache<MessageBlock> messageBlocks = MessageIndex.createCache();
     private final Map<String, SyncUser> usersById = new HashMap<>();
     private final Int2ObjectMap<SyncRoom> roomsByNumber = new Int2ObjectOpenHashMap<>();
 
@@ -33,16 +46,31 @@ final class SyncRegistry {
         this.views = views;
         this.userData = userData;
         this.workQueue = workQueue;
+        changeLog = new ChangeLog(context.store(), context.rooms());
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
         context.rooms().addAppendListener(this::handleAppend);
+        context.rooms()
+                .addTypeListener(
+                        EventTypes.REDACTION,
+                        (room, event) -> getRoom(room.getNumber()).messages().handleRedaction(event));
         context.gateway().addInviteListener(this::handleMembershipChange);
+    }
+
+    ChangeLog getChangeLog() {
+        return changeLog;
     }
 
     SyncUser getUser(String userId) {
         SyncUser user = usersById.get(userId);
         if (user == null) {
-            user = new SyncUser(context.eventLoop(), context.time(), userData.getStreamPosition());
+            user = new SyncUser(userId, context.eventLoop(), context.time(), userData.getStreamPosition());
             usersById.put(userId, user);
+            // A client may list a room from whose state resolution has since removed the user's member event.
+            for (Room room : context.rooms().getRooms()) {
+                if (room.getStateGraph().namesUser(userId)) {
+                    user.roomNumbers.add(room.getNumber());
+                }
+            }
         }
         return user;
     }
@@ -50,69 +78,133 @@ final class SyncRegistry {
     SyncRoom getRoom(int roomNumber) {
         SyncRoom room = roomsByNumber.get(roomNumber);
         if (room == null) {
+            var view = views.getView(requireNonNull(context.rooms().findRoom(roomNumber)));
             room = new SyncRoom(
-                    views.getView(requireNonNull(context.rooms().findRoom(roomNumber))), userData.getStreamPosition());
+                    view,
+                    new MessageIndex(
+                            context.store(),
+                            messageBlocks,
+                            view,
+                            context.rooms().getServerName()));
             roomsByNumber.put(roomNumber, room);
         }
         return room;
     }
 
-    List<Room> getJoinedRooms(String userId) {
-        return memberships.getJoinedRooms(userId);
-    }
-
-    /** Returns the numbers of the rooms whose current state has a member event of the user. */
-    int[] getRoomNumbers(String userId, SyncUser user) {
+    /** Updates the rooms, subscriptions and local invites of {@code user}, if a member event has changed. */
+    void updateMemberships(SyncUser user) {
         memberships.updateIndex();
-        if (user.roomNumbers == null) {
-            user.roomNumbers = memberships.getRooms(userId).stream()
-                    .mapToInt(Room::getNumber)
-                    .toArray();
+        if (!user.hasMembershipChange) {
+            return;
         }
-        return user.roomNumbers;
+        user.hasMembershipChange = false;
+        user.invitedRooms.clear();
+        memberships.getRooms(user.userId).forEach(room -> user.roomNumbers.add(room.getNumber()));
+        for (int roomNumber : user.roomNumbers) {
+            SyncRoom room = getRoom(roomNumber);
+            Membership membership = room.view().getRoom().getCurrentState().getMembership(user.userId);
+            if (membership == Membership.JOIN) {
+                room.subscribers().add(user);
+            } else {
+                room.subscribers().remove(user);
+                user.unreadCounts.remove(roomNumber);
+            }
+            if (membership == Membership.INVITE || membership == Membership.KNOCK) {
+                user.invitedRooms.add(room.view().getRoom());
+            }
+        }
     }
 
-    List<RoomGateway.RemoteInvite> getRemoteInvites(String userId, SyncUser user) {
+    /** Returns the numbers of the rooms that may have an update for {@code token}, or of all the user's rooms. */
+    IntList listChangedRooms(SyncUser user, SyncToken token, boolean includesUnchanged) {
+        IntList roomNumbers = new IntArrayList(token.pendingRooms().keySet());
+        IntConsumer collector = roomNumber -> {
+            if (user.roomNumbers.contains(roomNumber)
+                    && (includesUnchanged
+                            || changeLog.getLatestVersion(roomNumber).lastNumber() > token.changeNumber())
+                    && !token.pendingRooms().containsKey(roomNumber)) {
+                roomNumbers.add(roomNumber);
+            }
+        };
+        if (includesUnchanged || user.roomNumbers.size() < changeLog.getLastNumber() - token.changeNumber()) {
+            user.roomNumbers.forEach(collector);
+        } else {
+            changeLog.forEachChangedRoom(token.changeNumber(), collector);
+        }
+        return roomNumbers;
+    }
+
+    /** Returns how far the client of {@code userId} with {@code token} has read {@code room}. */
+    RoomProgress getProgress(SyncToken token, String userId, Room room) {
+        RoomProgress pending = token.pendingRooms().get(room.getNumber());
+        if (pending != null) {
+            return pending;
+        }
+        ChangeLog.RoomVersion version = changeLog.getVersion(room.getNumber(), token.changeNumber());
+        StateEvent member = version.length() == 0
+                ? null
+                : room.getStateGraph().getStateEvent(version.frontier(), EventTypes.MEMBER, userId);
+        boolean wasJoined = member != null && member.getMembership() == Membership.JOIN;
+        return new RoomProgress(
+                token.changeNumber(), token.streamPosition(), wasJoined ? RoomCursor.fromVersion(version) : null);
+    }
+
+    List<RoomGateway.RemoteInvite> getRemoteInvites(SyncUser user) {
         List<RoomGateway.RemoteInvite> invites = user.inviteFreeVersion == inviteVersion
                 ? List.of()
-                : context.gateway().getInvites(userId);
+                : context.gateway().getInvites(user.userId);
         if (invites.isEmpty()) {
             user.inviteFreeVersion = inviteVersion;
         }
         return invites;
     }
 
-    /** Makes the next change of each room in {@code cursors} wake the waiting requests of {@code user}. */
-    void subscribeUser(SyncUser user, RoomCursors cursors) {
-        for (int index = 0; index < cursors.getCount(); index++) {
-            if (user.subscribedRoomNumbers.add(cursors.getRoomNumber(index))) {
-                getRoom(cursors.getRoomNumber(index)).addSubscriber(user);
-            }
+    void handleAccountData(String userId, @Nullable RoomId roomId) {
+        Room room = roomId == null ? null : context.rooms().findRoom(roomId);
+        if (room != null && room.getStateGraph().namesUser(userId)) {
+            handleRoomChange(room);
         }
-    }
-
-    void handleAccountData(String userId) {
         SyncUser user = usersById.get(userId);
-        if (user != null) {
+        if (user != null && roomId == null) {
             user.streamPosition = userData.getStreamPosition();
             user.wakeWaiters();
         }
     }
 
-    void handleReceipt(Room room) {
+    /** Records new events, receipts or account data of {@code room}, and wakes its members. */
+    void handleRoomChange(Room room) {
+        recordChange(room, changeLog.getLatestVersion(room.getNumber()).retractionCount());
+    }
+
+    /** Continues the search for the retractions of {@code room}, and records new ones as a change. */
+    Retractions searchRetractions(SyncRoom room) {
+        Retractions retractions = room.view().getRetractions();
+        // Two slices complete the first search after a start, if it finds nothing.
+        for (int sliceCount = 0; sliceCount < 2 && retractions.isSearchPending(); sliceCount++) {
+            retractions.searchSlice();
+        }
+        int recordedCount =
+                changeLog.getLatestVersion(room.view().getRoom().getNumber()).retractionCount();
+        if (recordedCount != retractions.getCount()) {
+            room.messages()
+                    .invalidatePositions(IntStream.range(recordedCount, retractions.getCount())
+                            .map(index -> retractions.getRetraction(index).targetPosition()));
+            recordChange(room.view().getRoom(), retractions.getCount());
+        }
+        return retractions;
+    }
+
+    private void recordChange(Room room, int retractionCount) {
+        changeLog.recordChange(room, retractionCount);
         SyncRoom syncRoom = roomsByNumber.get(room.getNumber());
         if (syncRoom != null) {
-            syncRoom.streamPosition = userData.getStreamPosition();
-            syncRoom.wakeSubscribers();
+            syncRoom.subscribers().forEach(SyncUser::wakeWaiters);
         }
     }
 
     /** Wakes the room's members, and later the users whose membership the new events changed. */
     private void handleAppend(Room room) {
-        SyncRoom syncRoom = roomsByNumber.get(room.getNumber());
-        if (syncRoom != null) {
-            syncRoom.wakeSubscribers();
-        }
+        handleRoomChange(room);
         if (memberships.isStale() && !membershipUpdateQueued && !usersById.isEmpty()) {
             membershipUpdateQueued = true;
             workQueue.addLiveTask(() -> {
@@ -127,7 +219,7 @@ final class SyncRegistry {
         inviteVersion++;
         SyncUser user = usersById.get(userId);
         if (user != null) {
-            user.roomNumbers = null;
+            user.hasMembershipChange = true;
             user.wakeWaiters();
         }
     }

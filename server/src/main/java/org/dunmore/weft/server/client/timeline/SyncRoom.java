@@ -1,35 +1,16 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.dunmore.weft.core.view.RoomView;
 
-/** What /sync keeps about a room between requests. */
-final class SyncRoom {
-    final RoomView view;
-
-    /** No receipt of the room has a later stream position. */
-    long streamPosition;
-
-    /** The users who have waited for this room since its last change. Some may have stopped waiting. */
-    private final List<SyncUser> subscribers = new ArrayList<>(0);
-
-    SyncRoom(RoomView view, long streamPosition) {
-        this.view = view;
-        this.streamPosition = streamPosition;
-    }
-
-    void addSubscriber(SyncUser user) {
-        subscribers.add(user);
-    }
-
-    /** Wakes the subscribers' requests and ends the subscriptions. */
-    void wakeSubscribers() {
-        int roomNumber = view.getRoom().getNumber();
-        for (SyncUser user : subscribers) {
-            user.subscribedRoomNumbers.remove(roomNumber);
-            user.wakeWaiters();
-        }
-        subscribers.clear();
+/**
+ * What /sync keeps about a room between requests.
+ *
+ * @param subscribers the joined users who have synced since the start
+ */
+record SyncRoom(RoomView view, MessageIndex messages, Set<SyncUser> subscribers) {
+    SyncRoom(RoomView view, MessageIndex messages) {
+        this(view, messages, new HashSet<>(2));
     }
 }

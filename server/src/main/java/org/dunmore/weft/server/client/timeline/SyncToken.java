@@ -1,52 +1,63 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.HashMap;
 import java.util.Map;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
 
 /**
  * What a client has received from /sync.
  *
+ * @param changeNumber the client has every room as it was at this number of the {@link ChangeLog}, except {@code
+ *     pendingRooms}
+ * @param streamPosition the position in the stream of account data and receipts
  * @param latestJoinTimestamp the greatest timestamp among the user's joins that the client was told of
  * @param replayTimestamp 0, or the {@code latestJoinTimestamp} at which the server was found to have lost data: a room
  *     that the user joined up to then is sent from its start when it reappears
- * @param streamPosition the position in the stream of account data and receipts
- * @param cursors of the joined rooms
+ * @param pendingRooms by room number, the rooms that the last response did not complete
  * @param invites for each room with a pending invite or knock, the hash code of that event's ID
  */
 record SyncToken(
+        Kind kind,
+        long changeNumber,
+        long streamPosition,
         long latestJoinTimestamp,
         long replayTimestamp,
-        long streamPosition,
-        RoomCursors cursors,
+        Map<Integer, RoomProgress> pendingRooms,
         Map<RoomId, Integer> invites) {
-    static final SyncToken EMPTY = new SyncToken(0, 0, 0, RoomCursors.EMPTY, Map.of());
+    /** The change number of an initial sync. The number 0 is that of an empty disk. */
+    static final long INITIAL_NUMBER = -1;
+
+    static final SyncToken INITIAL = new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of());
+
+    /** The heap that an entry of {@code pendingRooms} or {@code invites} takes. */
+    private static final int ENTRY_BYTES = 128;
+
+    /** How a parsed token relates to what the client holds. A response always has an exact token. */
+    enum Kind {
+        EXACT,
+        /** The client may hold later changes, of which the server has lost the record. */
+        ROLLED_BACK,
+        /** A token of the first release: {@code pendingRooms} has all joined rooms, and there is no change number. */
+        CURSOR_LIST
+    }
 
     SyncToken {
-        // A waiting request holds its token, and this copy is a fraction of the size of a hash map.
-        invites = invites.isEmpty() ? Map.of() : Map.copyOf(invites);
+        // A waiting request holds its token, and these copies are a fraction of the size of hash maps.
+        pendingRooms = Map.copyOf(pendingRooms);
+        invites = Map.copyOf(invites);
     }
 
-    static SyncToken read(ByteReader reader) {
-        long latestJoinTimestamp = reader.readVarlong();
-        long replayTimestamp = reader.readVarlong();
-        long streamPosition = reader.readVarlong();
-        RoomCursors cursors = RoomCursors.read(reader);
-        Map<RoomId, Integer> invites = new HashMap<>();
-        for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
-            invites.put(RoomId.read(reader), reader.readInt());
-        }
-        return new SyncToken(latestJoinTimestamp, replayTimestamp, streamPosition, cursors, invites);
+    /** Returns the client's position in a room; for one that it does not follow, the length of the log at that time. */
+    int getPosition(int roomNumber, ChangeLog changeLog) {
+        RoomProgress pending = pendingRooms.get(roomNumber);
+        RoomCursor cursor = pending == null ? null : pending.cursor();
+        return cursor != null
+                ? cursor.position()
+                : changeLog
+                        .getVersion(roomNumber, Math.max(changeNumber, pending == null ? 0 : pending.changeNumber()))
+                        .length();
     }
 
-    void write(ByteWriter writer) {
-        writer.writeVarint(latestJoinTimestamp).writeVarint(replayTimestamp).writeVarint(streamPosition);
-        cursors.write(writer);
-        writer.writeList(invites.entrySet(), (entry, _) -> {
-            entry.getKey().write(writer);
-            writer.writeInt(entry.getValue());
-        });
+    int estimateRetainedBytes() {
+        return ENTRY_BYTES * (pendingRooms.size() + invites.size());
     }
 }

@@ -2,76 +2,62 @@ package org.dunmore.weft.server.client.timeline;
 
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.Retractions;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.http.MatrixException;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Encodes sync tokens, and reduces a token of an earlier boot to what this disk shares with that boot.
- *
- * <p>Each start records a random boot ID, a key that authenticates its tokens, and the length of each room. A disk that
- * was copied in the middle of a boot knows that boot, but the lengths at its next start show where the copy ended.
- */
+/** Encodes and authenticates sync tokens. */
 final class SyncTokens {
-    static final String PREFIX = "s";
+    private static final char PREFIX = 't';
+
+    /** The prefix of {@link SyncToken.Kind#CURSOR_LIST}. Clients keep their token across an upgrade of the server. */
+    private static final char CURSOR_LIST_PREFIX = 's';
 
     private static final String MAC_ALGORITHM = "HmacSHA256";
-    private static final int KEY_BYTES = 32;
     private static final int TAG_BYTES = 9;
 
-    private final KeyValueStore store;
-    private final long bootId;
+    private final Boots boots;
+    private final TokenSections sections;
     private final Mac mac;
 
-    /** The lengths of a room's log and of its list of retractions. */
-    private record Lengths(int eventCount, int retractionCount) {}
+    SyncTokens(Boots boots, TokenSections sections) {
+        this.boots = boots;
+        this.sections = sections;
+        mac = createMac(boots.getCurrentBoot().key());
+    }
 
-    /** Records a new boot. No event may have been appended since the store was opened. */
-    SyncTokens(KeyValueStore store, RoomRegistry rooms) {
-        this.store = store;
-        SecureRandom random = new SecureRandom();
-        bootId = random.nextLong();
-        byte[] key = new byte[KEY_BYTES];
-        random.nextBytes(key);
-        mac = createMac(key);
-        byte[] storedCount = store.get(Table.BOOTS.createKey());
-        int bootIndex = storedCount == null ? 0 : new ByteReader(storedCount).readInt();
-        store.put(
-                Table.BOOTS.createKey(),
-                new ByteWriter().writeInt(bootIndex + 1).toByteArray());
-        store.put(
-                createBootKey(bootId),
-                new ByteWriter().writeInt(bootIndex).writeBytes(key).toByteArray());
-        for (Room room : rooms.getRooms()) {
-            Lengths lengths = new Lengths(room.getLength(), Retractions.readCount(store, room));
-            if (!lengths.equals(findLengths(room.getNumber(), bootIndex))) {
-                store.put(
-                        Table.BOOT_LENGTHS.createKey(room.getNumber(), bootIndex),
-                        new ByteWriter()
-                                .writeInt(lengths.eventCount)
-                                .writeInt(lengths.retractionCount)
-                                .toByteArray());
-            }
-        }
+    static boolean hasTokenPrefix(String text) {
+        return !text.isEmpty() && (text.charAt(0) == PREFIX || text.charAt(0) == CURSOR_LIST_PREFIX);
     }
 
     String formatToken(SyncToken token, Viewer viewer) {
-        ByteWriter writer = new ByteWriter(64 + 16 * token.cursors().getCount()).writeLong(bootId);
-        token.write(writer);
+        ByteWriter writer = new ByteWriter(64).writeLong(boots.getCurrentBoot().id());
+        writer.writeVarint(token.latestJoinTimestamp()).writeVarint(token.replayTimestamp());
+        long completeNumber = token.changeNumber();
+        ByteWriter section = new ByteWriter(16);
+        for (Map.Entry<Integer, RoomProgress> entry : new TreeMap<>(token.pendingRooms()).entrySet()) {
+            entry.getValue().write(section.writeVarint(entry.getKey()));
+            completeNumber = Math.min(completeNumber, entry.getValue().changeNumber());
+        }
+        writer.writeVarint(token.streamPosition())
+                .writeVarint(token.changeNumber())
+                .writeVarint(token.changeNumber() - completeNumber);
+        sections.writeSection(viewer.userId(), section.toByteArray(), writer);
+        section.clear();
+        token.invites().forEach((roomId, hash) -> {
+            roomId.write(section);
+            section.writeInt(hash);
+        });
+        sections.writeSection(viewer.userId(), section.toByteArray(), writer);
         writer.writeBytes(computeTag(mac, viewer, writer.getBuffer(), writer.size()));
         return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }
@@ -79,8 +65,8 @@ final class SyncTokens {
     /** Parses the value of the query parameter {@code parameterName}. */
     SyncToken parseToken(String text, Viewer viewer, String parameterName) {
         try {
-            if (text.startsWith(PREFIX)) {
-                return decodeToken(Base64.getUrlDecoder().decode(text.substring(PREFIX.length())), viewer);
+            if (hasTokenPrefix(text)) {
+                return decodeToken(text.charAt(0), Base64.getUrlDecoder().decode(text.substring(1)), viewer);
             }
         } catch (MalformedDataException | IllegalArgumentException e) {
             throw createTokenError(parameterName);
@@ -88,60 +74,79 @@ final class SyncTokens {
         throw createTokenError(parameterName);
     }
 
-    private SyncToken decodeToken(byte[] bytes, Viewer viewer) {
+    private SyncToken decodeToken(char prefix, byte[] bytes, Viewer viewer) {
         ByteReader reader = new ByteReader(bytes);
-        long tokenBootId = reader.readLong();
-        SyncToken token = SyncToken.read(reader);
+        long bootId = reader.readLong();
+        SyncToken token = prefix == PREFIX ? readToken(reader, viewer) : readCursorList(reader);
         int taggedLength = reader.getOffset();
         byte[] tag = reader.readBytes(TAG_BYTES);
-        if (tokenBootId == bootId) {
+        if (bootId == boots.getCurrentBoot().id()) {
             requireTag(tag, computeTag(mac, viewer, bytes, taggedLength));
             return token;
         }
-        byte[] boot = store.get(createBootKey(tokenBootId));
+        Boots.Boot boot = boots.findBoot(bootId);
         if (boot == null) {
-            return new SyncToken(
-                    token.latestJoinTimestamp(), token.latestJoinTimestamp(), 0, RoomCursors.EMPTY, Map.of());
+            long joinTimestamp = token.latestJoinTimestamp();
+            return new SyncToken(SyncToken.Kind.ROLLED_BACK, 0, 0, joinTimestamp, joinTimestamp, Map.of(), Map.of());
         }
-        ByteReader bootReader = new ByteReader(boot);
-        int bootIndex = bootReader.readInt();
-        requireTag(tag, computeTag(createMac(bootReader.readBytes(KEY_BYTES)), viewer, bytes, taggedLength));
-        return limitToken(token, bootIndex + 1);
+        requireTag(tag, computeTag(createMac(boot.key()), viewer, bytes, taggedLength));
+        return boots.limitToken(token, boot);
     }
 
-    private SyncToken limitToken(SyncToken token, int nextBootIndex) {
-        Map<Integer, RoomCursor> cursors = new LinkedHashMap<>();
-        token.cursors().toMap().forEach((roomNumber, cursor) -> {
-            Lengths lengths = findLengths(roomNumber, nextBootIndex);
-            if (lengths != null) {
-                RoomCursor limited = new RoomCursor(
-                        Math.min(cursor.position(), lengths.eventCount),
-                        Math.min(cursor.retractionIndex(), lengths.retractionCount),
-                        cursor.state(),
-                        cursor.unread());
-                cursors.put(
-                        roomNumber, cursor.state().roomLength() > lengths.eventCount ? limited.forgetState() : limited);
-            }
-        });
-        long replayTimestamp =
-                cursors.equals(token.cursors().toMap()) ? token.replayTimestamp() : token.latestJoinTimestamp();
+    /** Without its stored pending rooms, a token returns to the change number at which it had none. */
+    private SyncToken readToken(ByteReader reader, Viewer viewer) {
+        long latestJoinTimestamp = reader.readVarlong();
+        long replayTimestamp = reader.readVarlong();
+        long streamPosition = reader.readVarlong();
+        long changeNumber = reader.readVarlong();
+        long completeNumber = changeNumber - reader.readVarlong();
+        byte[] roomBytes = sections.readSection(viewer.userId(), reader);
+        byte[] inviteBytes = sections.readSection(viewer.userId(), reader);
+        Map<RoomId, Integer> invites = new HashMap<>();
+        ByteReader inviteReader = new ByteReader(inviteBytes == null ? new byte[0] : inviteBytes);
+        while (inviteReader.getRemaining() > 0) {
+            invites.put(RoomId.read(inviteReader), inviteReader.readInt());
+        }
+        if (roomBytes == null) {
+            return new SyncToken(
+                    SyncToken.Kind.ROLLED_BACK,
+                    completeNumber,
+                    0,
+                    latestJoinTimestamp,
+                    latestJoinTimestamp,
+                    Map.of(),
+                    invites);
+        }
+        Map<Integer, RoomProgress> pendingRooms = new HashMap<>();
+        ByteReader roomReader = new ByteReader(roomBytes);
+        while (roomReader.getRemaining() > 0) {
+            pendingRooms.put(roomReader.readVarint(), RoomProgress.read(roomReader));
+        }
         return new SyncToken(
-                token.latestJoinTimestamp(), replayTimestamp, 0, RoomCursors.fromMap(cursors), token.invites());
+                SyncToken.Kind.EXACT,
+                changeNumber,
+                streamPosition,
+                latestJoinTimestamp,
+                replayTimestamp,
+                pendingRooms,
+                invites);
     }
 
-    /** Returns the lengths at the start of a boot, or null if the room did not exist then. */
-    private @Nullable Lengths findLengths(int roomNumber, int bootIndex) {
-        return store.findLast(
-                Table.BOOT_LENGTHS.createKey(roomNumber),
-                Table.BOOT_LENGTHS.createKey(roomNumber, bootIndex + 1),
-                (_, value) -> {
-                    ByteReader reader = new ByteReader(value);
-                    return new Lengths(reader.readInt(), reader.readInt());
-                });
-    }
-
-    private static byte[] createBootKey(long bootId) {
-        return Table.BOOTS.startKey().writeLong(bootId).toByteArray();
+    private static SyncToken readCursorList(ByteReader reader) {
+        long latestJoinTimestamp = reader.readVarlong();
+        long replayTimestamp = reader.readVarlong();
+        reader.readVarlong(); // The stream position.
+        Map<Integer, RoomProgress> rooms = new HashMap<>();
+        for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
+            rooms.put(reader.readVarint(), new RoomProgress(0, 0, RoomCursor.read(reader)));
+            reader.readSignedVarlong(); // The position of the receipt.
+            reader.readVarint(); // The unread count.
+        }
+        Map<RoomId, Integer> invites = new HashMap<>();
+        for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
+            invites.put(RoomId.read(reader), reader.readInt());
+        }
+        return new SyncToken(SyncToken.Kind.CURSOR_LIST, 0, 0, latestJoinTimestamp, replayTimestamp, rooms, invites);
     }
 
     private static byte[] computeTag(Mac mac, Viewer viewer, byte[] bytes, int length) {

@@ -1,12 +1,15 @@
 package org.dunmore.weft.server.client.timeline;
 
 import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.TimeSource;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +26,24 @@ final class SyncUser {
         void scheduleCheck();
     }
 
-    final IntSet subscribedRoomNumbers = new IntOpenHashSet(2);
+    final String userId;
 
-    /** The numbers of the rooms that have a member event of the user, or null after a change of one. */
-    int @Nullable [] roomNumbers;
+    /** The numbers of the rooms whose state has or had a member event of the user. */
+    final IntSet roomNumbers = new IntOpenHashSet(2);
 
-    /** No account data of the user has a later stream position. */
+    /** The rooms whose current state has an invite or a knock of the user. */
+    final List<Room> invitedRooms = new ArrayList<>(0);
+
+    /** The last complete count of each joined room, by room number. */
+    final Int2ObjectMap<UnreadCount> unreadCounts = new Int2ObjectOpenHashMap<>(1);
+
+    /** Whether {@code roomNumbers}, {@code invitedRooms} and the subscriptions are out of date. */
+    boolean hasMembershipChange = true;
+
+    /** The number of calls of {@link #wakeWaiters}, by which a request detects a change during its slices. */
+    int wakeCount;
+
+    /** No global account data of the user has a later stream position. */
     long streamPosition;
 
     /** The value of {@link SyncRegistry}'s invite version at which the user last had no remote invite. */
@@ -51,7 +66,8 @@ final class SyncUser {
     private @Nullable String issuedText;
     private @Nullable SyncToken issuedToken;
 
-    SyncUser(EventLoop eventLoop, TimeSource time, long streamPosition) {
+    SyncUser(String userId, EventLoop eventLoop, TimeSource time, long streamPosition) {
+        this.userId = userId;
         this.eventLoop = eventLoop;
         this.time = time;
         this.streamPosition = streamPosition;
@@ -68,6 +84,7 @@ final class SyncUser {
     }
 
     void wakeWaiters() {
+        wakeCount++;
         while (!waiters.isEmpty()) {
             waiters.removeLast().scheduleCheck();
         }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.view.HistoryOrder;
@@ -11,6 +12,7 @@ import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The reading half of the Matrix client API (docs/history.md). Create it before the server receives any event. */
@@ -33,17 +35,20 @@ public final class TimelineApi {
         RoomRegistry rooms = context.rooms();
         ViewRegistry views = new ViewRegistry(context.store(), rooms);
         WorkQueue workQueue = new WorkQueue(context.eventLoop(), context.gateway()::getCatchUpState);
+        SyncRegistry registry = new SyncRegistry(context, views, userData, workQueue);
+        Boots boots = new Boots(
+                context.store(), rooms, registry.getChangeLog().getStartNumber(), userData.getStreamPosition());
         services = new TimelineServices(
                 rooms,
                 views,
-                new SyncRegistry(context, views, userData, workQueue),
+                registry,
                 userData,
                 new RenderCache(RenderCache.HISTORY_BYTES),
                 new RenderCache(RenderCache.PAGE_BYTES),
                 new ChunkCache(),
                 new PageSizes(context.time()),
                 new RoomSummaries(),
-                new SyncTokens(context.store(), rooms),
+                new SyncTokens(boots, new TokenSections(context.store())),
                 workQueue);
         sync = new SyncEndpoint(services, context.eventLoop(), context.pollInterval(), context.time());
 
@@ -74,14 +79,14 @@ public final class TimelineApi {
                 .addRoute("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
     }
 
-    /** Call it after each change of the account data of {@code userId}. */
-    public void handleAccountData(String userId) {
-        services.registry().handleAccountData(userId);
+    /** Call it after each change of the account data of {@code userId}, for {@code roomId} or global. */
+    public void handleAccountData(String userId, @Nullable RoomId roomId) {
+        services.registry().handleAccountData(userId, roomId);
     }
 
     /** Call it after each new receipt in {@code room}. */
     public void handleReceipt(Room room) {
-        services.registry().handleReceipt(room);
+        services.registry().handleRoomChange(room);
     }
 
     /** Throws the {@code MatrixException} with which /sync would refuse {@code filter}. */

@@ -1,44 +1,138 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.view.ShownEvent;
-import org.dunmore.weft.core.view.ViewDependencies;
+import static java.util.Objects.requireNonNull;
 
-/** The number of other users' messages that a client received after the user's receipt and own last message. */
-record UnreadCount(int readPosition, int count) {
-    static final UnreadCount UNKNOWN = new UnreadCount(-2, 0);
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+import org.dunmore.weft.core.graph.Room;
+import org.jspecify.annotations.Nullable;
 
-    /** A count from the log stops after this many events. From then on each sync adds its own page. */
-    private static final int MAX_SCANNED_EVENTS = 256;
+/**
+ * The number of unread messages of one user below a position of one room's log (docs/history.md). A count advances in
+ * slices, and starts from the user's previous count as far as that is still valid.
+ */
+final class UnreadCount {
+    /** A response lists the threads with the latest roots. The replies in the others count for the main timeline. */
+    private static final int MAX_LISTED_THREADS = 100;
 
-    /** Counts the unread messages below {@code endPosition}. */
-    static UnreadCount countFromLog(RoomReader reader, int readPosition, int endPosition) {
-        StateEvent join = reader.access().findLatestJoin();
-        int lastReadPosition = Math.max(readPosition, join == null ? -1 : join.getPosition());
-        ViewDependencies dependencies = reader.view().createDependencies();
-        UnreadCount unread = new UnreadCount(readPosition, 0);
-        for (int position = Math.max(lastReadPosition + 1, endPosition - MAX_SCANNED_EVENTS);
-                position < endPosition;
-                position++) {
-            ShownEvent shown =
-                    reader.access().canSee(position) ? reader.view().showEvent(position, dependencies) : null;
-            if (shown != null) {
-                unread = unread.addEvent(
-                        position, shown.body().sender(), shown.body().type(), reader.viewer());
+    private final List<ReadMarker> markers;
+    private final int joinPosition;
+    private final long sealHash;
+    private final int invalidationCount;
+    private final int endPosition;
+    private final Int2IntMap countsByThreadRoot = new Int2IntOpenHashMap(1);
+
+    /** The messages below this position have been counted. */
+    private int position;
+
+    /** No message below this position is unread. Further receipts and redactions do not change that. */
+    private int readEndPosition;
+
+    /** The user is known to see every unread message between these two positions. */
+    private int lastHiddenPosition;
+
+    private int visibleEndPosition;
+
+    /** Starts a count up to {@code endPosition} for a joined user. */
+    UnreadCount(RoomReader reader, MessageIndex messages, int endPosition, @Nullable UnreadCount previous) {
+        this.endPosition = endPosition;
+        markers = reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0);
+        joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
+        sealHash = messages.getSealHash();
+        invalidationCount = messages.getInvalidationCount();
+        readEndPosition = joinPosition + 1;
+        for (ReadMarker marker : markers) {
+            if (marker.threadRoot() == ReadMarker.UNTHREADED) {
+                readEndPosition = Math.max(readEndPosition, marker.position() + 1);
             }
         }
-        return unread;
-    }
-
-    static boolean isCounted(String type) {
-        return type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted");
-    }
-
-    UnreadCount addEvent(int position, String sender, String type, Viewer viewer) {
-        if (position <= readPosition || !isCounted(type)) {
-            return this;
+        if (previous != null && previous.joinPosition == joinPosition && previous.sealHash == sealHash) {
+            readEndPosition = Math.max(readEndPosition, previous.readEndPosition);
+            lastHiddenPosition = previous.lastHiddenPosition;
+            visibleEndPosition = Math.max(previous.visibleEndPosition, previous.position);
+            if (previous.position <= endPosition
+                    && previous.invalidationCount == invalidationCount
+                    && previous.markers.equals(markers)) {
+                position = previous.position;
+                countsByThreadRoot.putAll(previous.countsByThreadRoot);
+            }
         }
-        return new UnreadCount(readPosition, sender.equals(viewer.userId()) ? 0 : count + 1);
+        position = Math.max(position, readEndPosition);
+    }
+
+    /** Counts until {@code deadlineNanos} of {@link System#nanoTime}, and returns whether the count is complete. */
+    boolean countSlice(RoomReader reader, MessageIndex messages, long deadlineNanos) {
+        while (position < endPosition) {
+            countBlock(reader, messages.getBlock(position, endPosition));
+            if (System.nanoTime() - deadlineNanos > 0) {
+                break;
+            }
+        }
+        return position >= endPosition;
+    }
+
+    void write(Room room, boolean listsThreads, JsonOutput output) {
+        int mainCount = 0;
+        for (int count : countsByThreadRoot.values()) {
+            mainCount += count;
+        }
+        if (listsThreads && mainCount > countsByThreadRoot.get(ReadMarker.MAIN_TIMELINE)) {
+            output.beginObject("unread_thread_notifications");
+            for (int threadRoot : countsByThreadRoot
+                    .keySet()
+                    .intStream()
+                    .filter(threadRoot -> threadRoot != ReadMarker.MAIN_TIMELINE)
+                    .boxed()
+                    .sorted(Comparator.reverseOrder())
+                    .limit(MAX_LISTED_THREADS)
+                    .toList()) {
+                writeCount(room.getEvent(threadRoot).getId().toString(), countsByThreadRoot.get(threadRoot), output);
+                mainCount -= countsByThreadRoot.get(threadRoot);
+            }
+            output.endObject();
+        }
+        writeCount("unread_notifications", mainCount, output);
+    }
+
+    private void countBlock(RoomReader reader, MessageBlock block) {
+        int blockStart = position - position % MessageBlock.CAPACITY;
+        int blockEnd = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
+        int userIndex = requireNonNull(reader.getRoom()
+                        .getStateGraph()
+                        .findUser(reader.viewer().userId()))
+                .index();
+        ReadRanges readRanges = new ReadRanges(reader.view(), markers, position, blockEnd);
+        boolean isVisible =
+                reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
+        if (blockEnd - position == MessageBlock.CAPACITY
+                && isVisible
+                && readRanges.isEmpty()
+                && block.threadRoots.isEmpty()
+                && !block.localSenders.containsValue(userIndex)) {
+            countsByThreadRoot.mergeInt(ReadMarker.MAIN_TIMELINE, block.messages.cardinality(), Integer::sum);
+            position = blockEnd;
+        }
+        for (; position < blockEnd; position++) {
+            int offset = position - blockStart;
+            int threadRoot = block.threadRoots.getOrDefault(offset, ReadMarker.MAIN_TIMELINE);
+            if (block.localSenders.getOrDefault(offset, -1) == userIndex) {
+                countsByThreadRoot.remove(threadRoot);
+            } else if (block.messages.get(offset) && !readRanges.isRead(position, threadRoot)) {
+                if (isVisible || reader.access().canSee(position)) {
+                    countsByThreadRoot.mergeInt(threadRoot, 1, Integer::sum);
+                } else {
+                    lastHiddenPosition = Math.max(lastHiddenPosition, position);
+                }
+            }
+            if (countsByThreadRoot.isEmpty()) {
+                readEndPosition = position + 1;
+            }
+        }
+    }
+
+    private static void writeCount(String name, int count, JsonOutput output) {
+        output.beginObject(name).writeNumber("notification_count", count).endObject();
     }
 }

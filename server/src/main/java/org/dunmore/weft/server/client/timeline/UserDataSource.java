@@ -30,8 +30,8 @@ public interface UserDataSource {
     /** Returns an {@code m.receipt} event with the receipts stamped after {@code sincePosition}, if there are any. */
     byte @Nullable [] getReceiptEvent(String userId, Room room, long sincePosition);
 
-    /** Returns the log position up to which the user has read the room, or -1. */
-    int getReadPosition(String userId, Room room);
+    /** Returns what the user's receipts that were stamped after {@code sincePosition} cover. */
+    List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition);
 
     boolean isForgotten(String userId, Room room);
 

@@ -10,12 +10,10 @@ import org.dunmore.weft.server.http.BodyPart;
  * A rendered chunk of the log, which a page takes and a response sends without a step for each event.
  *
  * @param json the shown events in log order, joined by commas
- * @param messageCount the number of events that count as unread
  */
 record WholeChunk(
         int startPosition,
         BodyPart json,
-        int messageCount,
         List<StateRow> stateRows,
         IntList shownStatePositions,
         ViewDependencies dependencies) {
@@ -32,7 +30,6 @@ record WholeChunk(
         return new WholeChunk(
                 startPosition,
                 new BodyPart(bytes, json.inputLength(), json.checksum()),
-                messageCount,
                 stateRows,
                 shownStatePositions,
                 dependencies);

@@ -3,8 +3,9 @@ package org.dunmore.weft.server.client.userdata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -37,15 +38,15 @@ public final class AccountData {
 
     private final JsonTable entries;
     private final Counter stream;
-    private final Consumer<String> changeListener;
+    private final BiConsumer<String, @Nullable RoomId> changeListener;
     /** Lets a sync skip the store if the user changed nothing. */
     private final Map<String, Usage> usagesByUser = new LruMap<>(MAX_CACHED_USERS);
 
     /** The greatest stream position and the total size of a user's entries. */
     private record Usage(long latestPosition, int byteCount) {}
 
-    /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID. */
-    public AccountData(KeyValueStore store, Counter stream, Consumer<String> changeListener) {
+    /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
+    public AccountData(KeyValueStore store, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
         entries = new JsonTable(store, Table.ACCOUNT_DATA);
         this.stream = stream;
         this.changeListener = changeListener;
@@ -99,7 +100,7 @@ public final class AccountData {
         long position = stream.incrementAndGet();
         entries.put(entry.put("position", position), userId, scope, type);
         usagesByUser.put(userId, new Usage(position, byteCount));
-        changeListener.accept(userId);
+        changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));
     }
 
     private Response getEntry(Request request, Session session) {

@@ -1,17 +1,24 @@
 package org.dunmore.weft.server.client.userdata;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
@@ -21,6 +28,7 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.client.timeline.ReadMarker;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -28,14 +36,17 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Read receipts and the fully-read marker. Receipts stay on this server. For each receipt type, a user has one for the
- * room's main timeline and one for the thread read last.
+ * Read receipts and the fully-read marker. Receipts stay on this server. For each receipt type, a user has an unthreaded one, one for the room's main timeline and one for each thread.
  */
 public final class Receipts {
     private static final String PUBLIC_TYPE = "m.read";
     private static final String PRIVATE_TYPE = "m.read.private";
     private static final List<String> MARKER_TYPES = List.of(AccountData.FULLY_READ_TYPE, PUBLIC_TYPE, PRIVATE_TYPE);
+    private static final String MAIN_THREAD_ID = "main";
     private static final int MAX_CACHED_ROOMS = 4096;
+
+    /** Beyond this many receipts of a user in a room, the oldest receipt for a thread is deleted. */
+    private static final int MAX_RECEIPTS_PER_USER = 1024;
 
     private final TimeSource time;
     private final RoomAccess rooms;
@@ -43,19 +54,21 @@ public final class Receipts {
     private final Counter stream;
     private final Consumer<Room> changeListener;
     private final JsonTable storedReceipts;
-    /** Each room's receipts, in ascending order of their stream positions. */
-    private final Map<RoomId, SequencedMap<Slot, Receipt>> receiptsByRoom = new LruMap<>(MAX_CACHED_ROOMS);
+    private final Function<Room, RoomView> views;
+    private final Map<RoomId, RoomReceipts> receiptsByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     public Receipts(
             ServerContext context,
             RoomAccess rooms,
             AccountData accountData,
             Counter stream,
+            Function<Room, RoomView> views,
             Consumer<Room> changeListener) {
         time = context.time();
         this.rooms = rooms;
         this.accountData = accountData;
         this.stream = stream;
+        this.views = views;
         this.changeListener = changeListener;
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
     }
@@ -68,17 +81,20 @@ public final class Receipts {
     /** Returns an {@code m.receipt} event of what {@code userId} may see after {@code sincePosition}, if anything. */
     public byte @Nullable [] renderEvent(String userId, Room room, long sincePosition) {
         ObjectNode content = JsonFields.createObject();
-        for (Receipt receipt : getReceipts(room).reversed().values()) {
+        for (Receipt receipt : getReceipts(room).ordered.reversed()) {
             if (receipt.streamPosition() <= sincePosition) {
                 break;
             }
             if (receipt.type().equals(PUBLIC_TYPE) || receipt.userId().equals(userId)) {
-                content.withObjectProperty(receipt.eventId().toString())
-                        .withObjectProperty(receipt.type())
-                        .putObject(receipt.userId())
-                        .put("ts", receipt.timestamp())
-                        .put("thread_id", receipt.threadId())
-                        .removeNulls();
+                ObjectNode users =
+                        content.withObjectProperty(receipt.eventId().toString()).withObjectProperty(receipt.type());
+                // The format has one receipt of a user for an event, and an unthreaded one covers the most.
+                if (receipt.threadId() == null || !users.has(receipt.userId())) {
+                    users.putObject(receipt.userId())
+                            .put("ts", receipt.timestamp())
+                            .put("thread_id", receipt.threadId())
+                            .removeNulls();
+                }
             }
         }
         return content.isEmpty()
@@ -87,12 +103,15 @@ public final class Receipts {
                         JsonFields.createObject().put("type", "m.receipt").set("content", content));
     }
 
-    /** Returns the log position up to which the user has read the room's main timeline, or -1. */
-    public int getReadPosition(String userId, Room room) {
-        Map<Slot, Receipt> receipts = getReceipts(room);
-        return Math.max(
-                getLogPosition(receipts.get(new Slot(userId, PUBLIC_TYPE, false))),
-                getLogPosition(receipts.get(new Slot(userId, PRIVATE_TYPE, false))));
+    /** Returns what the user's receipts that were stamped after {@code sincePosition} cover. */
+    public List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition) {
+        Map<Slot, Receipt> receipts = getReceipts(room).byUser.get(userId);
+        return receipts == null
+                ? List.of()
+                : receipts.values().stream()
+                        .filter(receipt -> receipt.streamPosition() > sincePosition)
+                        .map(Receipt::marker)
+                        .toList();
     }
 
     private Response postReceipt(Request request, Session session) {
@@ -135,43 +154,75 @@ public final class Receipts {
                     JsonFields.createObject().put("event_id", event.getId().toString()));
             return;
         }
-        Slot slot = Slot.of(userId, type, threadId);
-        SequencedMap<Slot, Receipt> receipts = getReceipts(room);
-        if (slot.isThread() || event.getPosition() > getLogPosition(receipts.get(slot))) {
+        Integer threadRoot = findThreadRoot(room, threadId);
+        if (threadRoot == null) {
+            throw MatrixException.createInvalidParameterError(
+                    "thread_id must be main or the ID of an event in the room");
+        }
+        RoomReceipts receipts = getReceipts(room);
+        Receipt replaced = receipts.byUser.getOrDefault(userId, Map.of()).get(new Slot(type, threadId));
+        ReadMarker oldMarker = replaced == null ? ReadMarker.createEmpty(threadRoot) : replaced.marker();
+        ReadMarker marker = oldMarker.advanceTo(views.apply(room), event.getPosition());
+        if (!marker.equals(oldMarker)) {
             Receipt receipt = new Receipt(
-                    userId,
-                    type,
-                    threadId,
-                    event.getId(),
-                    event.getPosition(),
-                    time.getWallMillis(),
-                    stream.incrementAndGet());
-            receipts.putLast(slot, receipt);
-            storedReceipts.put(receipt.toJson(), roomId, userId, type, slot.isThread() ? "thread" : "");
+                    userId, type, threadId, event.getId(), marker, time.getWallMillis(), stream.incrementAndGet());
+            Receipt expired = receipts.addReceipt(receipt);
+            if (expired != null) {
+                storedReceipts.delete(expired.createKey(roomId));
+            }
+            storedReceipts.put(receipt.toJson(), receipt.createKey(roomId));
             changeListener.accept(room);
         }
     }
 
-    private SequencedMap<Slot, Receipt> getReceipts(Room room) {
+    private RoomReceipts getReceipts(Room room) {
         return receiptsByRoom.computeIfAbsent(room.getId(), roomId -> {
-            SequencedMap<Slot, Receipt> receipts = new LinkedHashMap<>();
+            RoomReceipts receipts = new RoomReceipts();
             storedReceipts.list(roomId.toString()).stream()
-                    .map(Receipt::fromJson)
+                    .flatMap(json -> Stream.ofNullable(Receipt.fromJson(room, json)))
                     .sorted(Comparator.comparingLong(Receipt::streamPosition))
-                    .forEach(receipt ->
-                            receipts.put(Slot.of(receipt.userId(), receipt.type(), receipt.threadId()), receipt));
+                    .forEach(receipts::addReceipt);
             return receipts;
         });
     }
 
-    private static int getLogPosition(@Nullable Receipt receipt) {
-        return receipt == null ? -1 : receipt.logPosition();
+    /** Returns the {@link ReadMarker#threadRoot} of {@code threadId}, or null if that names no event of the room. */
+    private static @Nullable Integer findThreadRoot(Room room, @Nullable String threadId) {
+        if (threadId == null || threadId.equals(MAIN_THREAD_ID)) {
+            return threadId == null ? ReadMarker.UNTHREADED : ReadMarker.MAIN_TIMELINE;
+        }
+        try {
+            int position = room.findPosition(EventId.parse(threadId));
+            return position < 0 ? null : position;
+        } catch (MalformedDataException e) {
+            return null;
+        }
     }
 
-    /** The identity of a receipt within a room. A new receipt replaces the one with the same slot. */
-    private record Slot(String userId, String type, boolean isThread) {
-        static Slot of(String userId, String type, @Nullable String threadId) {
-            return new Slot(userId, type, threadId != null && !threadId.equals("main"));
+    /** The identity of a user's receipt within a room. A new receipt replaces the one with the same slot. */
+    private record Slot(String type, @Nullable String threadId) {}
+
+    private static final class RoomReceipts {
+        /** In ascending order of stream positions. */
+        final SequencedSet<Receipt> ordered = new LinkedHashSet<>();
+
+        final Map<String, Map<Slot, Receipt>> byUser = new HashMap<>();
+
+        /** Returns the receipt that was removed to stay within the user's limit, if any. */
+        @Nullable
+        Receipt addReceipt(Receipt receipt) {
+            Map<Slot, Receipt> slots = byUser.computeIfAbsent(receipt.userId(), _ -> new HashMap<>(2));
+            ordered.remove(slots.put(new Slot(receipt.type(), receipt.threadId()), receipt));
+            ordered.add(receipt);
+            if (slots.size() <= MAX_RECEIPTS_PER_USER) {
+                return null;
+            }
+            Receipt oldest = slots.values().stream()
+                    .filter(other -> other.marker().threadRoot() >= 0)
+                    .min(Comparator.comparingLong(Receipt::streamPosition))
+                    .orElseThrow();
+            ordered.remove(oldest);
+            return slots.remove(new Slot(oldest.type(), oldest.threadId()));
         }
     }
 
@@ -180,18 +231,32 @@ public final class Receipts {
             String type,
             @Nullable String threadId,
             EventId eventId,
-            int logPosition,
+            ReadMarker marker,
             long timestamp,
             long streamPosition) {
-        static Receipt fromJson(ObjectNode json) {
-            return new Receipt(
-                    json.get("user_id").stringValue(),
-                    json.get("type").stringValue(),
-                    json.get("thread_id").stringValue(null),
-                    EventId.parse(json.get("event_id").stringValue()),
-                    json.get("log_position").intValue(),
-                    json.get("ts").longValue(),
-                    json.get("position").longValue());
+        /** Returns null for a receipt whose thread does not exist. */
+        static @Nullable Receipt fromJson(Room room, ObjectNode json) {
+            String threadId = json.get("thread_id").stringValue(null);
+            Integer threadRoot = findThreadRoot(room, threadId);
+            int position = json.get("log_position").intValue();
+            return threadRoot == null
+                    ? null
+                    : new Receipt(
+                            json.get("user_id").stringValue(),
+                            json.get("type").stringValue(),
+                            threadId,
+                            EventId.parse(json.get("event_id").stringValue()),
+                            new ReadMarker(
+                                    threadRoot,
+                                    position,
+                                    json.path("anchor_position").intValue(position),
+                                    json.path("order_length").intValue(0)),
+                            json.get("ts").longValue(),
+                            json.get("position").longValue());
+        }
+
+        String[] createKey(String roomId) {
+            return new String[] {roomId, userId, type, Objects.requireNonNullElse(threadId, "")};
         }
 
         ObjectNode toJson() {
@@ -200,7 +265,9 @@ public final class Receipts {
                     .put("type", type)
                     .put("thread_id", threadId)
                     .put("event_id", eventId.toString())
-                    .put("log_position", logPosition)
+                    .put("log_position", marker.position())
+                    .put("anchor_position", marker.anchorPosition())
+                    .put("order_length", marker.orderLength())
                     .put("ts", timestamp)
                     .put("position", streamPosition);
         }

@@ -3,9 +3,12 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends TwoServerRoom {
     private final SyncClient client = new SyncClient(alice, room);
@@ -68,6 +71,31 @@ class RestoreTest extends TwoServerRoom {
         lostRoomClient.catchUp();
 
         assertThat(lostRoomClient.getTexts()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wiped", "backup of this boot", "backup of an earlier boot"})
+    void userWhoWasKickedDuringTheOutageGetsTheLastMessagesAndTheRemoval(String disk) {
+        MemoryStore newStore = disk.equals("wiped") ? new MemoryStore() : west.copyStore();
+        if (disk.equals("backup of an earlier boot")) {
+            west.restartServer(west.store);
+        }
+        creator.setLevel(room, bob, 50);
+        healServers();
+        client.catchUp();
+        bob.sendText(room, "last");
+        EventId kick = bob.setMembership(room, alice, "leave");
+        bob.sendText(room, "secret");
+        west.restartServer(newStore);
+        healServers();
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+        assertThat(client.getTexts()).containsExactly("last");
+        assertThat(TestUser.listIds(client.timeline)).endsWith(kick.toString());
+        creator.sendText(room, "later");
+        west.restartServer(west.store);
+        assertThat(client.catchUp()).isZero();
     }
 
     /** The restored server writes more events than it lost, so the client's old position exists again. */

@@ -65,6 +65,10 @@ final class SyncClient {
         return false;
     }
 
+    int getUnreadCount() {
+        return lastRoom.at("/unread_notifications/notification_count").intValue();
+    }
+
     List<String> getTexts() {
         return TestUser.listTexts(timeline);
     }

@@ -229,7 +229,7 @@ class SyncTest extends TwoServerRoom {
                 "/sync?timeout=30000&since=" + response.get("next_batch").stringValue());
         assertThat(poll).isNotDone();
         west.userData.accountData.add(TestServer.toJson("{'type':'m.direct','content':{}}"));
-        west.api.handleAccountData(alice.id());
+        west.api.handleAccountData(alice.id(), null);
         west.runTasks();
         assertThat(poll.getNow(null)
                         .assertOk()
@@ -359,8 +359,11 @@ class SyncTest extends TwoServerRoom {
     void lazyClientGetsEveryMemberOnceInALongBacklog() {
         IntStream.range(0, 20).forEach(index -> west.getUser("user" + index).joinRoom(room));
         creator.sendTexts(room, "text", 10);
-        SyncClient client =
-                new SyncClient(alice, room, TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}"));
+        SyncClient client = new SyncClient(
+                alice,
+                room,
+                TestUser.encodeFilter(
+                        "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
         west.getUser("user19").sendTexts(room, "x".repeat(1000), 1500);
         client.catchUp();
 
@@ -399,26 +402,13 @@ class SyncTest extends TwoServerRoom {
     }
 
     @Test
-    void countsUnreadMessages() {
-        creator.sendTexts(room, "text", 3);
-        SyncClient client = new SyncClient(alice, room);
-        assertUnreadCount(client, 3);
-        creator.sendTexts(room, "text", 400);
-        assertUnreadCount(client, 403);
-        west.userData.setReadPosition(west.getRoom(room).getLength() - 3);
-        west.api.handleReceipt(west.getRoom(room));
-        assertUnreadCount(client, 2);
-        alice.sendText(room, "own");
-        assertUnreadCount(client, 0);
-    }
-
-    @Test
     void refusesInvalidParameters() {
         String token = new SyncClient(creator, room).token;
         for (String query : List.of(
                 "since=x",
                 "since=s",
-                "since=s!",
+                "since=t",
+                "since=t!",
                 "since=" + token,
                 "filter=7",
                 "filter={",
@@ -439,7 +429,7 @@ class SyncTest extends TwoServerRoom {
             int index = random.nextInt(mutated.length);
             mutated[index] ^= (byte) (1 + random.nextInt(255));
             TestUser.Reply reply = alice.get(
-                    "/sync?since=s" + Base64.getUrlEncoder().withoutPadding().encodeToString(mutated));
+                    "/sync?since=t" + Base64.getUrlEncoder().withoutPadding().encodeToString(mutated));
             if (index < Long.BYTES && mutated.length == token.length) {
                 assertThat(TestUser.listTexts(reply.assertOk().at("/rooms/join/" + room + "/timeline/events")))
                         .containsExactly("text");
@@ -447,13 +437,5 @@ class SyncTest extends TwoServerRoom {
                 reply.assertError(400, "M_INVALID_PARAM");
             }
         }
-    }
-
-    private static void assertUnreadCount(SyncClient client, int expectedCount) {
-        client.catchUp();
-        assertThat(client.lastRoom
-                        .at("/unread_notifications/notification_count")
-                        .intValue())
-                .isEqualTo(expectedCount);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import tools.jackson.databind.JsonNode;
@@ -19,11 +20,13 @@ final class TestUserData implements UserDataSource {
     /** Global account data. An event's stream position is its index + 1. */
     final List<byte[]> accountData = new ArrayList<>();
 
-    private int readPosition = -1;
+    private ReadMarker marker = ReadMarker.createEmpty(ReadMarker.UNTHREADED);
+    private long markerStreamPosition;
 
     /** A receipt advances the stream, here through an account data event. */
-    void setReadPosition(int position) {
-        readPosition = position;
+    void addReceipt(RoomView view, int position) {
+        marker = marker.advanceTo(view, position);
+        markerStreamPosition = accountData.size() + 1;
         accountData.add(TestServer.toJson("{'type':'m.fully_read','content':{}}"));
     }
 
@@ -67,8 +70,8 @@ final class TestUserData implements UserDataSource {
     }
 
     @Override
-    public int getReadPosition(String userId, Room room) {
-        return readPosition;
+    public List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition) {
+        return markerStreamPosition > sincePosition ? List.of(marker) : List.of();
     }
 
     @Override

@@ -1,0 +1,187 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.view.ViewDependencies;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
+final class MessageIndex {
+    private static final int CACHE_BYTES = 3 << 20;
+
+    private final KeyValueStore store;
+    private final SizedCache<MessageBlock> cache;
+    private final RoomView view;
+    private final Room room;
+    private final String serverName;
+    private RoomState hashedState = RoomState.EMPTY;
+    private int hashedFrontier = StateGraph.EMPTY_FRONTIER;
+    private long sealHash;
+    private int invalidationCount;
+    private long builtBlockCount;
+
+    MessageIndex(KeyValueStore store, SizedCache<MessageBlock> cache, RoomView view, String serverName) {
+        this.store = store;
+        this.cache = cache;
+        this.view = view;
+        this.serverName = serverName;
+        room = view.getRoom();
+    }
+
+    /** Returns a cache for the blocks of all rooms. */
+    static SizedCache<MessageBlock> createCache() {
+        return new SizedCache<>(CACHE_BYTES, MessageBlock::estimateRetainedBytes);
+    }
+
+    static boolean isMessageType(String type) {
+        return type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted");
+    }
+
+    /** Returns a number that changes whenever an indexed message may have been redacted. */
+    int getInvalidationCount() {
+        return invalidationCount;
+    }
+
+    long getBuiltBlockCount() {
+        return builtBlockCount;
+    }
+
+    /** Returns a hash of the seals in the current state, which is 0 if there are none. */
+    long getSealHash() {
+        if (hashedFrontier != room.getCurrentFrontier()) {
+            RoomState state = room.getCurrentState();
+            state.forEachDifference(
+                    hashedState, (oldEvent, newEvent) -> sealHash ^= hashSeal(oldEvent) ^ hashSeal(newEvent));
+            hashedState = state;
+            hashedFrontier = room.getCurrentFrontier();
+        }
+        return sealHash;
+    }
+
+    /** Returns the block of {@code position}, read up to its own end or at least {@code endPosition}. */
+    MessageBlock getBlock(int position, int endPosition) {
+        int blockIndex = position / MessageBlock.CAPACITY;
+        int startPosition = blockIndex * MessageBlock.CAPACITY;
+        int length = Math.min(MessageBlock.CAPACITY, endPosition - startPosition);
+        MessageBlock block = cache.get(room.getNumber(), blockIndex);
+        if (block != null && block.sealHash == getSealHash() && block.length >= length) {
+            return block;
+        }
+        cache.remove(room.getNumber(), blockIndex);
+        if (block == null && isFull(blockIndex)) {
+            byte[] stored = store.get(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex));
+            block = stored == null ? null : MessageBlock.decode(stored);
+        }
+        if (block == null || block.sealHash != getSealHash()) {
+            block = new MessageBlock(getSealHash());
+        }
+        ViewDependencies dependencies = view.createDependencies();
+        while (block.length < length) {
+            addEvent(block, room.getEvent(startPosition + block.length), dependencies);
+            if (++block.length == MessageBlock.CAPACITY) {
+                store.put(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex), block.encode());
+                builtBlockCount++;
+            }
+        }
+        cache.put(room.getNumber(), blockIndex, block);
+        return block;
+    }
+
+    void handleRedaction(StoredEvent redaction) {
+        invalidatePositions(
+                IntStream.of(findTargetPosition(redaction.getBody())).filter(position -> position >= 0));
+    }
+
+    /** Discards the blocks of {@code positions}. */
+    void invalidatePositions(IntStream positions) {
+        positions.map(position -> position / MessageBlock.CAPACITY).distinct().forEach(blockIndex -> {
+            invalidationCount++;
+            cache.remove(room.getNumber(), blockIndex);
+            if (isFull(blockIndex)) {
+                store.delete(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex));
+            }
+        });
+    }
+
+    private boolean isFull(int blockIndex) {
+        return blockIndex < room.getLength() / MessageBlock.CAPACITY;
+    }
+
+    private void addEvent(MessageBlock block, StoredEvent event, ViewDependencies dependencies) {
+        if (!event.isAccepted() || event.isMerge() || event.isState()) {
+            return;
+        }
+        ShownEvent shown = view.showEvent(event.getPosition(), dependencies);
+        EventBody body = shown == null ? event.getBody() : shown.body();
+        if (shown == null || !isMessageType(body.type())) {
+            int targetPosition = findTargetPosition(body);
+            if (targetPosition >= 0) {
+                block.redactionTargets.put(block.length, targetPosition);
+            }
+            return;
+        }
+        if (room.getOrigin(event).getCertificate().name().equals(serverName)) {
+            block.localSenders.put(
+                    block.length,
+                    requireNonNull(room.getStateGraph().findUser(body.sender())).index());
+        }
+        if (shown.redaction() == null) {
+            block.messages.set(block.length);
+        }
+        int rootPosition = findThreadRoot(body);
+        if (rootPosition >= 0) {
+            block.threadRoots.put(block.length, rootPosition);
+        }
+    }
+
+    private int findTargetPosition(EventBody body) {
+        EventId targetId = Contents.findRedactedId(body);
+        return targetId == null ? -1 : room.findPosition(targetId);
+    }
+
+    private int findThreadRoot(EventBody body) {
+        if (!hasNestedObject(body.content())) {
+            return -1;
+        }
+        JsonNode relation = Contents.parseContent(body).path("m.relates_to");
+        try {
+            return relation.path("rel_type").stringValue("").equals("m.thread")
+                    ? room.findPosition(EventId.parse(relation.path("event_id").stringValue("")))
+                    : -1;
+        } catch (MalformedDataException e) {
+            return -1;
+        }
+    }
+
+    private static boolean hasNestedObject(byte[] content) {
+        for (int index = 1; index < content.length; index++) {
+            if (content[index] == '{') {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static long hashSeal(@Nullable StateEvent event) {
+        return event != null && event.getType().equals(EventTypes.SEAL)
+                ? event.getId().getLeadingWord()
+                : 0;
+    }
+}

@@ -1,0 +1,97 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
+
+class UnreadCountTest extends TwoServerRoom {
+    private final SyncClient client = new SyncClient(alice, room);
+
+    @Test
+    void countsMessagesAfterTheReceiptAndTheOwnLastMessage() {
+        creator.sendTexts(room, "text", 3002);
+        assertUnreadCount(3002);
+        west.restartServer(west.store);
+        assertUnreadCount(3002);
+        sendReceipt(west.getRoom(room).getLength() - 2001);
+        assertUnreadCount(2000);
+        alice.sendText(room, "own");
+        assertUnreadCount(0);
+    }
+
+    @Test
+    void redactedAndVoidMessagesDoNotCount() {
+        EventId first = creator.sendText(room, "first");
+        creator.sendTexts(room, "text", 1100);
+        assertUnreadCount(1101);
+        creator.redactEvent(room, first);
+        creator.redactEvent(room, first);
+        creator.setLevel(room, bob, 100);
+        healServers();
+        assertUnreadCount(1100);
+
+        TestUser dave = west.getUser("dave");
+        dave.joinRoom(room);
+        dave.sendTexts(room, "spam", 5);
+        assertUnreadCount(1105);
+        bob.setSeal(room, "user:" + dave.id(), true);
+        healServers();
+        assertUnreadCount(1100);
+        creator.setSeal(room, "user:" + dave.id(), false);
+        assertUnreadCount(1105);
+    }
+
+    @Test
+    void receiptCoversLateEventsThatPrecedeItsEventInTheHistory() {
+        bob.sendTexts(room, "late", 3);
+        west.wallMillis = east.wallMillis + 1000;
+        int firstPosition = west.getRoom(room).getLength();
+        creator.sendTexts(room, "local", 2);
+        healServers();
+        assertUnreadCount(5);
+        sendReceipt(firstPosition);
+        assertUnreadCount(1);
+        sendReceipt(firstPosition + 1);
+        assertUnreadCount(0);
+    }
+
+    @Test
+    void eventsThatArriveAfterTheReceiptStayUnread() {
+        bob.sendTexts(room, "late", 3);
+        west.wallMillis = east.wallMillis + 1000;
+        int position = west.getRoom(room).findPosition(creator.sendText(room, "local"));
+        sendReceipt(position);
+        healServers();
+        assertUnreadCount(3);
+        sendReceipt(position);
+        assertUnreadCount(0);
+    }
+
+    @Test
+    void messagesThatTheUserMayNotReadDoNotCount() {
+        creator.setState(room, "m.room.history_visibility", "", "{'history_visibility':'joined'}");
+        alice.setMembership(room, alice, "leave");
+        healServers();
+        bob.sendTexts(room, "hidden", 3);
+        alice.joinRoom(room);
+        EventId target = creator.sendText(room, "visible");
+        healServers();
+        assertUnreadCount(1);
+        creator.redactEvent(room, target);
+        assertUnreadCount(0);
+    }
+
+    private void sendReceipt(int position) {
+        west.userData.addReceipt(west.api.getView(west.getRoom(room)), position);
+        west.api.handleReceipt(west.getRoom(room));
+    }
+
+    private void assertUnreadCount(int expectedCount) {
+        client.catchUp();
+        assertThat(client.getUnreadCount()).as("incremental sync").isEqualTo(expectedCount);
+        assertThat(new SyncClient(alice, room).getUnreadCount())
+                .as("initial sync")
+                .isEqualTo(expectedCount);
+    }
+}
