@@ -5,8 +5,8 @@ import { ClientEvent, createClient, type MatrixClient, Preset, SyncState } from 
 
 type Request =
   | { action: "create_room"; invitee: string }
-  | { action: "send_message"; room_id: string; body: string }
-  | { action: "list_timeline" | "list_history"; room_id: string };
+  | { action: "send_message" | "await_message"; room_id: string; body: string }
+  | { action: "list_timeline" | "list_history" | "page_back"; room_id: string };
 
 const PAGE_SIZE = 7;
 
@@ -26,12 +26,12 @@ async function startSyncing(client: MatrixClient): Promise<void> {
   const prepared = new Promise<void>((resolve) => {
     client.on(ClientEvent.Sync, (state) => state === SyncState.Prepared && resolve());
   });
-  await client.startClient({ initialSyncLimit: PAGE_SIZE });
+  await client.startClient({ initialSyncLimit: PAGE_SIZE, lazyLoadMembers: true });
   await prepared;
 }
 
 /** Returns the messages that the SDK holds, as [event ID, body], without local echoes. */
-function listTimeline(client: MatrixClient, roomId: string): unknown[] {
+function listTimeline(client: MatrixClient, roomId: string): unknown[][] {
   const events = client.getRoom(roomId)?.getLiveTimeline().getEvents() ?? [];
   return events
     .filter((event) => event.getType() === "m.room.message" && event.status === null)
@@ -52,12 +52,29 @@ async function listHistory(client: MatrixClient, roomId: string): Promise<unknow
   return listTimeline(reader, roomId);
 }
 
+async function awaitMessage(client: MatrixClient, roomId: string, expectedBody: string): Promise<unknown[]> {
+  while (!listTimeline(client, roomId).some(([, body]) => body === expectedBody)) {
+    await new Promise((resolve) => client.once(ClientEvent.Sync, resolve));
+  }
+  return listTimeline(client, roomId);
+}
+
+async function pageBack(client: MatrixClient, roomId: string): Promise<unknown[]> {
+  const timeline = client.getRoom(roomId)?.getLiveTimeline();
+  if (timeline) await client.paginateEventTimeline(timeline, { backwards: true, limit: PAGE_SIZE });
+  return listTimeline(client, roomId);
+}
+
 async function handleRequest(client: MatrixClient, request: Request): Promise<unknown> {
   switch (request.action) {
     case "create_room":
       return (await client.createRoom({ preset: Preset.PrivateChat, invite: [request.invitee] })).room_id;
     case "send_message":
       return (await client.sendTextMessage(request.room_id, request.body)).event_id;
+    case "await_message":
+      return awaitMessage(client, request.room_id, request.body);
+    case "page_back":
+      return pageBack(client, request.room_id);
     case "list_timeline":
       return listTimeline(client, request.room_id);
     case "list_history":

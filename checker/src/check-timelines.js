@@ -1,6 +1,7 @@
 // Checks that /sync delivers each event once, after its dependencies, and skips none.
 import { checkDependencies } from "./check-dependencies.js";
 import { decodeEventList } from "./check-renderings.js";
+import { checkWindows } from "./check-windows.js";
 import { hasRedactableContent } from "./client-content.js";
 import { REDACTION } from "./event-types.js";
 import { formatId } from "./identifiers.js";
@@ -9,8 +10,8 @@ import { isShowable } from "./room.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
 /** @typedef {import("./room.js").Room} Room */
-/** @typedef {{offset: number, time_ms: number, reason: string}} Gap */
-/** @typedef {{room: number, server: number, event_index_deltas: number[], gaps: Gap[], progress: [number, number][]}} Timeline */
+/** @typedef {{offset: number, length: number, time_ms: number, reason: string}} Gap */
+/** @typedef {{room: number, server: number, event_index_deltas: number[], gaps: Gap[], progress: [number, number][], partial_view?: boolean, caught_up?: boolean}} Timeline */
 
 /**
  * Checks a run of responses that must continue each other. The first response is a window on older history, so
@@ -89,11 +90,11 @@ function checkRemovals({ report }, { room, moderation }, server, table, tableInd
  * response or a replay from the create event.
  * @param {Context} context @param {Timeline} timeline @param {Int32Array} eventIndexes
  */
-function findSegmentStarts({ run, report }, { room, server, gaps, progress }, eventIndexes) {
+function findSegmentStarts({ run, report }, { room, server, gaps, progress, partial_view: maySkip }, eventIndexes) {
   const restarts = [...gaps];
   for (let offset = eventIndexes.indexOf(0); offset >= 0; offset = eventIndexes.indexOf(0, offset + 1)) {
     const timeMs = progress.find(([, count]) => count > offset)?.[0] ?? Infinity;
-    restarts.push({ offset, time_ms: timeMs, reason: "replay" });
+    restarts.push({ offset, length: 0, time_ms: timeMs, reason: "replay" });
   }
   restarts.sort((first, second) => first.offset - second.offset);
   const starts = [0];
@@ -103,7 +104,7 @@ function findSegmentStarts({ run, report }, { room, server, gaps, progress }, ev
     if (reason === "initial" || followsDiskLoss) {
       starts.push(offset);
       lastStartMs = timeMs;
-    } else if (reason === "limited" && offset !== starts.at(-1)) {
+    } else if (reason === "limited" && offset !== starts.at(-1) && !maySkip) {
       report.addViolation("sync_gap", { room, server }, `an incremental response at ${timeMs} ms is limited`);
     }
   }
@@ -121,7 +122,7 @@ export async function checkTimelines(context, table, confirmations, missingLines
     const { server, progress } = timeline;
     const room = context.rooms[timeline.room];
     const { tableIndexes, eventIndexes } = decodeEventList(context, table, timeline);
-    if (eventIndexes.length > 0) missingLines.delete(`timelines ${room.index} ${server}`);
+    if (eventIndexes.length > 0 && !timeline.partial_view) missingLines.delete(`timelines ${room.index} ${server}`);
 
     /** @type {import("./check-dependencies.js").Observation[]} */
     const deliveries = [];
@@ -132,14 +133,41 @@ export async function checkTimelines(context, table, confirmations, missingLines
         lossRange = [previousCount, count];
       } else deliveries.push({ timeMs, eventIndexes: eventIndexes.subarray(previousCount, count) });
     });
-    checkDependencies(context, room, server, confirmations[room.index].get(server) ?? [], deliveries);
+    if (!timeline.partial_view)
+      checkDependencies(context, room, server, confirmations[room.index].get(server) ?? [], deliveries);
 
     const starts = findSegmentStarts(context, timeline, eventIndexes);
     starts.forEach((start, segment) => {
       const end = starts.at(segment + 1);
-      const replica = end === undefined ? context.finalReplicas[room.index].get(server) : undefined;
-      const segmentLossRange = lossRange.map((offset) => offset - start);
-      checkSegment(context, room, server, eventIndexes.subarray(start, end), segmentLossRange, replica?.held);
+      const isFinal = end === undefined && timeline.caught_up !== false;
+      const replica = isFinal ? context.finalReplicas[room.index].get(server) : undefined;
+      const segmentEnd = end ?? eventIndexes.length;
+      const windows = timeline.partial_view
+        ? timeline.gaps.filter(({ offset }) => offset >= start && offset < (end ?? Infinity))
+        : [];
+      // Between two windows, a client with a partial view is owed every event.
+      const offsets = [start, ...windows.map(({ offset }) => offset).filter((offset) => offset > start), segmentEnd];
+      for (let index = 1; index < offsets.length; index++) {
+        const segmentLossRange = lossRange.map((offset) => offset - offsets[index - 1]);
+        const finalEvents = index === offsets.length - 1 ? replica?.held : undefined;
+        checkSegment(
+          context,
+          room,
+          server,
+          eventIndexes.subarray(offsets[index - 1], offsets[index]),
+          segmentLossRange,
+          finalEvents,
+        );
+      }
+      if (timeline.partial_view && context.run.servers[server].diskLosses.length === 0) {
+        checkWindows(
+          context,
+          room,
+          server,
+          eventIndexes.subarray(start, end),
+          windows.map((gap) => ({ ...gap, offset: gap.offset - start })),
+        );
+      }
       if (replica) checkRemovals(context, replica, server, table, tableIndexes.subarray(start));
     });
     context.report.addCount("timelines");

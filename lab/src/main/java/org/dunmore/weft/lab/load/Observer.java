@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
 
 /** What one server's observer has received through {@code /sync}. Thread-safe. */
 public final class Observer {
@@ -32,9 +33,32 @@ public final class Observer {
     private final Map<Integer, Timeline> timelines = new TreeMap<>();
     private final BitSet receivedIndexes = new BitSet();
 
+    private final boolean hasPartialView;
+
+    /** The record of the same user's second client, which asks for a partial view. */
+    private @Nullable Observer partialViewObserver;
+
+    /** Whether the client had read everything at the end of the run. The runner awaits that for a full view. */
+    private boolean isCaughtUp;
+
     Observer(int server, EventTable table) {
+        this(server, table, false);
+    }
+
+    private Observer(int server, EventTable table, boolean hasPartialView) {
+        this.hasPartialView = hasPartialView;
+        isCaughtUp = !hasPartialView;
         this.server = server;
         this.table = table;
+    }
+
+    synchronized Observer addPartialViewObserver() {
+        partialViewObserver = new Observer(server, table, true);
+        return partialViewObserver;
+    }
+
+    synchronized void markCaughtUp() {
+        isCaughtUp = true;
     }
 
     synchronized void appendTimeline(int room, SyncResponse.Timeline page, boolean isInitial, long timeMillis) {
@@ -43,6 +67,8 @@ public final class Observer {
             timeline.gaps.add(Map.of(
                     "offset",
                     timeline.eventIndexes.size(),
+                    "length",
+                    page.events().size(),
                     "time_ms",
                     timeMillis,
                     "reason",
@@ -107,12 +133,19 @@ public final class Observer {
                 room,
                 "user",
                 userId,
+                "partial_view",
+                hasPartialView,
+                "caught_up",
+                isCaughtUp,
                 "gaps",
                 timeline.gaps,
                 "progress",
                 timeline.progress,
                 "event_index_deltas",
                 RecordFile.encodeDeltas(timeline.eventIndexes))));
+        if (partialViewObserver != null) {
+            partialViewObserver.writeTimelines(file, userId);
+        }
     }
 
     private Timeline getTimeline(int room) {

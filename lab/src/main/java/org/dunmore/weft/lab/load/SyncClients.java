@@ -20,6 +20,17 @@ public final class SyncClients implements AutoCloseable {
     private static final int LONG_POLL_MILLIS = 30_000;
     private static final int RETRY_DELAY_MILLIS = 200;
 
+    /** One honest server in this many also has a client with a partial view. */
+    private static final int PARTIAL_VIEW_SERVER_INTERVAL = 8;
+
+    private static final String PARTIAL_VIEW_FILTER =
+            "{\"room\":{\"timeline\":{\"limit\":20},\"state\":{\"lazy_load_members\":true}}}";
+
+    /** The delay between two requests of such a client, during which it falls behind. */
+    private static final int PARTIAL_VIEW_DELAY_MILLIS = 1000;
+
+    private static final int FINAL_READ_TIMEOUT_SECONDS = 5;
+
     /** Bounds what reading a large gap takes from servers on the same host. */
     private static final int CORES_PER_THREAD = 2;
 
@@ -31,6 +42,8 @@ public final class SyncClients implements AutoCloseable {
     private final RunClock clock;
     private final Map<Integer, Observer> observers = new TreeMap<>();
     private final Set<String> errors = ConcurrentHashMap.newKeySet();
+    private final List<CompletableFuture<Void>> finalReads = new ArrayList<>();
+    private volatile boolean closing;
     private int clientCount;
     private volatile int pollDelayMillis;
 
@@ -44,20 +57,29 @@ public final class SyncClients implements AutoCloseable {
     /** Starts the first {@code clientsPerServer} users of each server, and returns after their initial syncs. */
     public void startClients(int clientsPerServer) {
         List<CompletableFuture<Void>> initialSyncs = new ArrayList<>();
+        List<Client> partialViewClients = new ArrayList<>();
         for (int server : accounts.listHonestLocalServers()) {
             Observer observer = new Observer(server, table);
             observers.put(server, observer);
             List<Integer> users = accounts.getPopulation().listUsersOf(server);
             HttpEndpoint endpoint =
-                    new HttpEndpoint(eventLoops, accounts.getServer(server).clientUrl(), users.size());
+                    new HttpEndpoint(eventLoops, accounts.getServer(server).clientUrl(), users.size() + 1);
+            if (observers.size() % PARTIAL_VIEW_SERVER_INTERVAL == 1 && clientsPerServer > 0) {
+                partialViewClients.add(new Client(server, server, endpoint, observer.addPartialViewObserver(), true));
+            }
             for (int user : users.subList(0, Math.min(clientsPerServer, users.size()))) {
-                Client client = new Client(server, user, endpoint, user == server ? observer : null);
+                Client client = new Client(server, user, endpoint, user == server ? observer : null, false);
                 initialSyncs.add(client.initialSync);
                 client.requestEvents();
             }
         }
         initialSyncs.forEach(CompletableFuture::join);
         clientCount = initialSyncs.size();
+        for (Client client : partialViewClients) {
+            client.requestEvents();
+            client.initialSync.join();
+            finalReads.add(client.finalRead);
+        }
     }
 
     /** Sets the delay between a response and the client's next request. It adds to delivery latency. */
@@ -84,6 +106,10 @@ public final class SyncClients implements AutoCloseable {
 
     @Override
     public void close() {
+        closing = true;
+        CompletableFuture.allOf(finalReads.toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, FINAL_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
@@ -94,12 +120,19 @@ public final class SyncClients implements AutoCloseable {
         final HttpEndpoint endpoint;
         final @Nullable Observer observer;
         final CompletableFuture<Void> initialSync = new CompletableFuture<>();
+        final boolean hasPartialView;
+
+        /** Completes when a request that started after the run has an empty response. */
+        final CompletableFuture<Void> finalRead = new CompletableFuture<>();
+
+        boolean startedAfterRun;
         String accessToken = "";
 
         @Nullable
         String since;
 
-        Client(int server, int user, HttpEndpoint endpoint, @Nullable Observer observer) {
+        Client(int server, int user, HttpEndpoint endpoint, @Nullable Observer observer, boolean hasPartialView) {
+            this.hasPartialView = hasPartialView;
             this.server = server;
             this.user = user;
             this.endpoint = endpoint;
@@ -112,13 +145,19 @@ public final class SyncClients implements AutoCloseable {
                 accessToken = client.accessToken();
                 since = null;
             }
+            startedAfterRun = closing;
             client.withEndpoint(endpoint)
-                    .syncEvents(since, LONG_POLL_MILLIS, this::readResponse)
+                    .syncEvents(
+                            since,
+                            hasPartialView ? PARTIAL_VIEW_FILTER : "",
+                            hasPartialView ? 0 : LONG_POLL_MILLIS,
+                            this::readResponse)
                     .whenComplete((isReadable, failure) -> {
                         if (failure == null) {
-                            if (isReadable) {
+                            if (isReadable && !finalRead.isDone()) {
                                 initialSync.complete(null);
-                                scheduleRequest(pollDelayMillis);
+                                scheduleRequest(
+                                        hasPartialView && !closing ? PARTIAL_VIEW_DELAY_MILLIS : pollDelayMillis);
                             }
                         } else if (!initialSync.completeExceptionally(failure)) {
                             scheduleRequest(RETRY_DELAY_MILLIS);
@@ -139,6 +178,10 @@ public final class SyncClients implements AutoCloseable {
                 SyncResponse response = SyncResponse.parseResponse(json, length, table);
                 response.timelines().forEach(timeline -> recordTimeline(timeline, nowMicros));
                 since = response.nextBatch();
+                if (observer != null && startedAfterRun && response.timelines().isEmpty()) {
+                    observer.markCaughtUp();
+                    finalRead.complete(null);
+                }
             } catch (RuntimeException exception) {
                 errors.add("server " + server + " sent an unreadable /sync response: " + exception);
                 initialSync.completeExceptionally(exception);
@@ -153,7 +196,7 @@ public final class SyncClients implements AutoCloseable {
                         accounts.getRoomIndex(timeline.roomId()), timeline, since == null, nowMicros / 1000);
             }
             // An initial or limited timeline repeats history, for example after a rejoin.
-            if (since == null || timeline.limited()) {
+            if (since == null || timeline.limited() || hasPartialView) {
                 return;
             }
             for (EventTable.Entry event : timeline.events()) {

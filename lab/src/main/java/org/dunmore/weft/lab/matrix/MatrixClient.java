@@ -113,10 +113,11 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
                 + (from == null ? "" : "&from=" + encodeSegment(from)));
     }
 
-    /** Long-polls {@code /sync}. A null {@code since} requests an initial sync. */
+    /** Long-polls {@code /sync}. A null {@code since} requests an initial sync, and an empty {@code filter} all events. */
     public <T> CompletableFuture<T> syncEvents(
-            @Nullable String since, int timeoutMillis, HttpEndpoint.BodyReader<T> reader) {
-        String query = since == null ? "" : "?timeout=" + timeoutMillis + "&since=" + encodeSegment(since);
+            @Nullable String since, String filter, int timeoutMillis, HttpEndpoint.BodyReader<T> reader) {
+        String query = "?filter=" + encodeSegment(filter)
+                + (since == null ? "" : "&timeout=" + timeoutMillis + "&since=" + encodeSegment(since));
         return endpoint.sendRequest(HttpMethod.GET, PREFIX + "/sync" + query, accessToken, NO_BODY, reader);
     }
 
