@@ -74,11 +74,12 @@ class SyncTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
         await asyncio.to_thread(send_late_messages, sender, room_id)
         newest_id = sender.send_message(room_id, "newest")
         link.byte_count = 0
-        await asyncio.to_thread(self.run_cluster_command, "heal")
+        heal_command = asyncio.create_task(asyncio.to_thread(self.run_cluster_command, "heal"))
         await asyncio.to_thread(await_event, room_id, newest_id, [local_user])
         heal_time = time.monotonic()
         window = await sdk.send_request("await_message", room_id=room_id, body="newest")
         print(json.dumps({"seconds_after_heal": round(time.monotonic() - heal_time, 2), "bytes": link.byte_count}))
+        await heal_command
 
         self.assertLess(link.byte_count, MAX_DOWNLOAD_BYTES)
         timeline = await sdk.send_request("page_back", room_id=room_id)

@@ -28,7 +28,7 @@ public record ReadMarker(int threadRoot, int position, int anchorPosition, int o
         Room room = view.getRoom();
         HistoryOrder order = view.getOrder();
         int indexedLength = room.getLength() - order.getBacklog();
-        boolean movesAnchor = anchorPosition >= 0 && Math.max(eventPosition, anchorPosition) < indexedLength
+        boolean movesAnchor = (anchorPosition >= 0 && Math.max(eventPosition, anchorPosition) < indexedLength)
                 ? order.comparePositions(eventPosition, anchorPosition) >= 0
                 : eventPosition > position;
         int newPosition = Math.max(position, eventPosition);

@@ -53,6 +53,7 @@ final class SyncRegistry {
                 .addTypeListener(
                         EventTypes.REDACTION,
                         (room, event) -> getRoom(room.getNumber()).messages().handleRedaction(event));
+        context.rooms().addErasureListener((room, _, _) -> searchRetractions(getRoom(room.getNumber())));
         context.gateway().addInviteListener(this::handleMembershipChange);
     }
 

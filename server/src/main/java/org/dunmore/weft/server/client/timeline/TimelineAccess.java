@@ -27,7 +27,11 @@ public final class TimelineAccess {
     /** Returns the token from which /messages reads forward the events that arrived after the user's receipt and join. */
     public String createUnreadToken() {
         int readPosition =
-                reader.services().userData().getReadPosition(reader.viewer().userId(), reader.getRoom());
+                reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0).stream()
+                        .filter(marker -> marker.threadRoot() < 0)
+                        .mapToInt(ReadMarker::position)
+                        .max()
+                        .orElse(-1);
         StateEvent join = reader.access().findLatestJoin();
         return HistoryToken.fromLogPosition(Math.max(readPosition, join == null ? -1 : join.getPosition()) + 1)
                 .toString();

@@ -26,7 +26,7 @@ final class TestUserData implements UserDataSource {
     /** A receipt advances the stream, here through an account data event. */
     void addReceipt(RoomView view, int position) {
         marker = marker.advanceTo(view, position);
-        markerStreamPosition = accountData.size() + 1;
+        markerStreamPosition = accountData.size() + 1L;
         accountData.add(TestServer.toJson("{'type':'m.fully_read','content':{}}"));
     }
 
