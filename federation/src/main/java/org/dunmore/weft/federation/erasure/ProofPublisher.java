@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
@@ -18,7 +19,10 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/** A stored queue of events, by room and position, for each of which this server may have to publish a proof. */
+/**
+ * Stored queues of events for each of which this server may have to publish a proof. Each origin in a room has its own, so
+ * that a flood of redactions delays no other origin's.
+ */
 final class ProofPublisher {
     private static final long POLL_MILLIS = 1000;
 
@@ -51,7 +55,7 @@ final class ProofPublisher {
     private final long delayMillis;
     private final Policy policy;
     private final Alarm pollAlarm;
-    private final Map<Room, RoomQueue> queues = new LinkedHashMap<>();
+    private final Map<Origin, OriginQueue> queues = new LinkedHashMap<>();
 
     ProofPublisher(
             NodeContext context,
@@ -68,22 +72,22 @@ final class ProofPublisher {
         this.policy = policy;
         pollAlarm = new Alarm(context.scheduler(), this::pollQueues);
         context.store().scanPrefix(table.createKey(), (key, _) -> {
-            wakeQueue(requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))), 0);
+            wakeQueue(requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))), Table.getKeyPart(key, 1), 0);
             return true;
         });
     }
 
     void addEntry(Room room, int position) {
-        context.store().put(table.createKey(room.getNumber(), position), new byte[0]);
-        wakeQueue(room, position);
+        context.store().put(createKey(room, position), new byte[0]);
+        wakeQueue(room, room.getEvent(position).getOriginIndex(), position);
     }
 
     void removeEntry(Room room, int position) {
-        context.store().delete(table.createKey(room.getNumber(), position));
+        context.store().delete(createKey(room, position));
     }
 
     boolean isQueued(Room room, int position) {
-        return context.store().get(table.createKey(room.getNumber(), position)) != null;
+        return context.store().get(createKey(room, position)) != null;
     }
 
     /** Returns whether a proof waits for its delay or for permission to send. */
@@ -92,23 +96,29 @@ final class ProofPublisher {
                 .anyMatch(queue -> queue.delayEndMillis != Scheduler.NEVER || queue.sendPermit != null);
     }
 
-    private void wakeQueue(Room room, int position) {
-        queues.computeIfAbsent(room, RoomQueue::new).startPassFrom(position);
+    private byte[] createKey(Room room, int position) {
+        return table.createKey(room.getNumber(), room.getEvent(position).getOriginIndex(), position);
+    }
+
+    private void wakeQueue(Room room, int originIndex, int position) {
+        queues.computeIfAbsent(room.getChains().getOrigins().get(originIndex), _ -> new OriginQueue(room, originIndex))
+                .startPassFrom(position);
         pollAlarm.wakeAfter(POLL_MILLIS);
     }
 
     private void pollQueues() {
-        for (RoomQueue queue : queues.values()) {
+        for (OriginQueue queue : queues.values()) {
             queue.startPassIfDue();
             pollAlarm.wakeAfter(POLL_MILLIS);
         }
     }
 
-    /** The entries of one room. A pass evaluates each; those that must wait stay for a later pass. */
-    private final class RoomQueue implements BackgroundJobs.Job {
+    /** The entries of one origin in one room. A pass evaluates each; those that must wait stay for a later pass. */
+    private final class OriginQueue implements BackgroundJobs.Job {
         private static final int NO_PASS = Integer.MAX_VALUE;
 
         private final Room room;
+        private final int originIndex;
         private int nextPosition = NO_PASS;
         private int evaluatedFrontier;
         private @Nullable CompletableFuture<Void> sendPermit;
@@ -121,7 +131,8 @@ final class ProofPublisher {
 
         private long delayEndMillis = Scheduler.NEVER;
 
-        RoomQueue(Room room) {
+        OriginQueue(Room room, int originIndex) {
+            this.originIndex = originIndex;
             this.room = room;
             evaluatedFrontier = room.getCurrentFrontier();
         }
@@ -174,7 +185,9 @@ final class ProofPublisher {
             }
             nextPosition = NO_PASS;
             if (listKeys(0, 1).isEmpty()) {
-                queues.remove(room, this);
+                queues.remove(room.getChains().getOrigins().get(originIndex), this);
+            } else if (hasDelayEnded()) {
+                startPassIfDue();
             }
             return false;
         }
@@ -221,8 +234,8 @@ final class ProofPublisher {
         private List<byte[]> listKeys(int startPosition, int maxCount) {
             return context.store()
                     .listKeys(
-                            table.createKey(room.getNumber(), startPosition),
-                            table.createKey(room.getNumber() + 1),
+                            table.createKey(room.getNumber(), originIndex, startPosition),
+                            table.createKey(room.getNumber(), originIndex + 1),
                             maxCount);
         }
     }
