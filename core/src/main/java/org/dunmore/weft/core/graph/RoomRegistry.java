@@ -188,6 +188,10 @@ public final class RoomRegistry {
         authorWithoutSender(room, ErasureEvents.createBody(proofsByTarget));
     }
 
+    public boolean hasAuthoredSinceStart(Room room) {
+        return room.authoredBranch != null;
+    }
+
     public @Nullable Origin findOwnOrigin(Room room) {
         return room.getChains().findOrigin(identity.certificate().key());
     }

@@ -121,6 +121,10 @@ final class PeerComparison {
         listRequired |= !isListing() && (difference == null || !difference.awaitsProof);
     }
 
+    void requestList() {
+        listRequired |= !isListing() && differences.isEmpty();
+    }
+
     /** Removes the differences that have been fetched, applies the timeout, and requests the next page if it is due. */
     void advanceComparison(long now) {
         differences.values().removeIf(this::checkDifference);
@@ -213,9 +217,7 @@ final class PeerComparison {
     }
 
     private boolean needsTags() {
-        return !tagsReceived
-                && !creditedRoomIds.isEmpty()
-                && recovery.getStatus().dataLoss() != null;
+        return !tagsReceived && !creditedRoomIds.isEmpty() && recovery.isLossSuspected();
     }
 
     private boolean isListing() {
@@ -241,6 +243,9 @@ final class PeerComparison {
         boolean member = room != null && room.getServers().isJoined(peer.getName());
         if (member) {
             creditRoom(connection, roomId);
+        }
+        if (room != null) {
+            checkOwnChain(room);
         }
         if (holdsListedEvents(entry)) {
             completeness.recordCompared(roomId, peer);
@@ -275,11 +280,18 @@ final class PeerComparison {
             postponeDeadline(MILLIS_PER_EVENT * (room.getLength() - difference.checkedLength));
         }
         difference.checkedLength = room.getLength();
+        checkOwnChain(room);
         boolean complete = holdsListedEvents(difference.listed);
         if (complete) {
             completeness.recordCompared(roomId, peer);
         }
         return complete;
+    }
+
+    private void checkOwnChain(Room room) {
+        if (completeness.detectReturnedEvents(room)) {
+            recovery.recordLoss(peer);
+        }
     }
 
     private boolean holdsOwnEvent(ListedRoom entry) {

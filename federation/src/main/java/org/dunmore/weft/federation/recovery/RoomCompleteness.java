@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.recovery;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.federation.peer.Peer;
@@ -24,13 +26,19 @@ final class RoomCompleteness {
         }
     }
 
+    private record OwnChain(int headPosition, int branchCount) {
+        static final OwnChain EMPTY = new OwnChain(-1, 1);
+    }
+
     private final RoomRegistry rooms;
+    private final Map<RoomId, OwnChain> chainsAtStart = new HashMap<>();
     private final Set<RoomId> uncomparedRoomIds = new LinkedHashSet<>();
     private final Set<RoomId> everIncompleteRoomIds = new HashSet<>();
     private final Map<RoomId, MissingEvent> missingEvents = new LinkedHashMap<>();
 
     RoomCompleteness(RoomRegistry rooms) {
         this.rooms = rooms;
+        rooms.getRooms().forEach(room -> chainsAtStart.put(room.getId(), getOwnChain(room)));
         rooms.getRooms().stream().filter(this::isShared).forEach(room -> uncomparedRoomIds.add(room.getId()));
     }
 
@@ -74,10 +82,28 @@ final class RoomCompleteness {
         }
     }
 
+    /** Returns true, once, if ordinary replication has already returned events that this server wrote before its start. */
+    boolean detectReturnedEvents(Room room) {
+        OwnChain atStart = chainsAtStart.getOrDefault(room.getId(), OwnChain.EMPTY);
+        OwnChain current = getOwnChain(room);
+        boolean returned = rooms.hasAuthoredSinceStart(room)
+                ? current.branchCount > atStart.branchCount
+                : !current.equals(atStart);
+        return returned && everIncompleteRoomIds.add(room.getId());
+    }
+
     void recordMissingEvent(RoomId roomId, EventId eventId) {
         uncomparedRoomIds.add(roomId);
         everIncompleteRoomIds.add(roomId);
         missingEvents.put(roomId, new MissingEvent(eventId));
+    }
+
+    /** Stops waiting for a comparison of the rooms that this server or all others have left. */
+    void removeUnsharedRooms() {
+        uncomparedRoomIds.removeIf(roomId -> {
+            Room room = rooms.findRoom(roomId);
+            return room != null && !isShared(room) && !isIncomplete(roomId);
+        });
     }
 
     /** Forgets the missing events that have arrived, and returns their number. */
@@ -93,6 +119,15 @@ final class RoomCompleteness {
             return holdsEvent(room.getId(), missing.id);
         });
         return previousCount - missingEvents.size();
+    }
+
+    private OwnChain getOwnChain(Room room) {
+        Origin origin = rooms.findOwnOrigin(room);
+        return origin == null
+                ? OwnChain.EMPTY
+                : new OwnChain(
+                        origin.getLatestBranch().getHeadPosition(),
+                        origin.getBranches().size());
     }
 
     private boolean isShared(Room room) {

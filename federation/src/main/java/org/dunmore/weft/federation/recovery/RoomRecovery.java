@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -81,6 +83,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final TransactionBackup transactions;
     private final DirectorySweep sweep;
     private final Alarm alarm;
+    private final Backoff relistBackoff = new Backoff(10_000, 3_600_000);
     private final long startMillis;
     private final boolean startedWithoutPeers;
     private final Map<Peer, PeerComparison> comparisons = new LinkedHashMap<>();
@@ -261,18 +264,22 @@ public final class RoomRecovery implements RecoveryGate {
 
     /** Records the proven loss of {@code eventId}, and fetches it. */
     void restoreRoom(Connection connection, RoomId roomId, EventId eventId) {
+        completeness.recordMissingEvent(roomId, eventId);
+        network.fetchRoom(connection, roomId, eventId);
+        recordLoss(connection.getPeer());
+    }
+
+    void recordLoss(Peer holder) {
         if (!recovering) {
             LOG.warn(
                     "{} holds events that this server signed and data_directory lacks: the disk is old or was wiped. Fetching rooms from the other servers",
-                    connection.getPeer().getName());
+                    holder.getName());
             recovering = true;
             dataLoss = dataLoss != null
                     ? dataLoss
                     : new DataLoss(DataLoss.Cause.MISSING_OWN_EVENTS, scheduler.getWallMillis());
             dataLoss.writeTo(context.store());
         }
-        completeness.recordMissingEvent(roomId, eventId);
-        network.fetchRoom(connection, roomId, eventId);
         if (!lossSuspected || !waiting) {
             suspectLoss();
         }
@@ -303,12 +310,15 @@ public final class RoomRecovery implements RecoveryGate {
         remainingWaitMillis += WAIT_MILLIS_PER_RESTORED_ROOM * completeness.removeArrivedEvents()
                 - (waiting ? now - lastUpdateMillis : 0);
         lastUpdateMillis = now;
-        comparisons.values().forEach(comparison -> comparison.advanceComparison(now));
+        List.copyOf(comparisons.values()).forEach(comparison -> comparison.advanceComparison(now));
         // Once clients have been answered, only an unrepaired loss makes them wait again.
         waiting = (waiting || recovering)
                 && remainingWaitMillis > 0
                 && (awaitsContact(now) || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
         serving |= !waiting;
+        if (recovering && !waiting) {
+            repeatComparisons(now);
+        }
         if (recovering && !waiting && isComplete()) {
             LOG.info("recovery finished: every shared room has been compared with another member");
             recovering = false;
@@ -320,6 +330,22 @@ public final class RoomRecovery implements RecoveryGate {
             alarm.wakeAfter(waiting ? WAITING_POLL_MILLIS : BACKGROUND_POLL_MILLIS);
         }
         releaseWaiters(now);
+    }
+
+    /** A member's list may have lacked a room because that member was recovering too. */
+    private void repeatComparisons(long now) {
+        if (now >= relistBackoff.getEndMillis()) {
+            relistBackoff.recordFailure(now);
+            completeness.removeUnsharedRooms();
+            Set<String> memberNames =
+                    completeness.streamUncomparedMembers().flatMap(Set::stream).collect(Collectors.toSet());
+            comparisons.forEach((peer, comparison) -> {
+                if (memberNames.contains(peer.getName())) {
+                    comparison.requestList();
+                }
+            });
+        }
+        alarm.wakeAt(relistBackoff.getEndMillis());
     }
 
     private boolean isComplete() {

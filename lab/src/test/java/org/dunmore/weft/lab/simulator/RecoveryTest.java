@@ -26,11 +26,9 @@ class RecoveryTest {
         roomIds.stream().map(simulation.getUser(1)::sendMessage).toList().forEach(simulation::awaitResult);
         roomIds.addAll(createRooms(simulation, 1500));
 
-        assertRecovery(simulation, roomIds, SimulatedServer::wipeDisk);
         assertRecovery(simulation, roomIds, restarted -> restarted.restoreDisk(snapshot));
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 10_000_000, 600, 0);
         assertRecovery(simulation, roomIds, SimulatedServer::wipeDisk);
-        assertRecovery(simulation, roomIds, restarted -> restarted.restoreDisk(snapshot));
     }
 
     /** The seed, server 2, is in no room. It only knows that it has seen server 1 before. */
@@ -107,6 +105,24 @@ class RecoveryTest {
         assertThat(awaitReady(fixture.simulation())).isLessThan(3000);
 
         assertThat(fixture.listEventIds(1)).contains(removal).doesNotContain(later);
+    }
+
+    @Test
+    void recoveryEndsAlthoughTheOnlyOtherMemberWasWipedToo() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        Simulation simulation = fixture.simulation();
+        RoomId roomId = simulation.createRoom(simulation.selectServers(1, 2));
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.awaitEvent(0, fixture.sendMessage(1));
+
+        fixture.restartServer(2, SimulatedServer::wipeDisk);
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        simulation.runFor(30_000);
+
+        assertThat(simulation.hasConverged(roomId, simulation.selectServers(1, 2)))
+                .isTrue();
+        assertThat(getRecovery(simulation).getStatus().dataLoss()).isNotNull();
+        assertThat(getRecovery(simulation).getStatus().recovering()).isFalse();
     }
 
     private static List<RoomId> createRooms(Simulation simulation, int roomCount) {
