@@ -3,9 +3,11 @@ package org.dunmore.weft.core.graph;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -35,6 +37,7 @@ public final class Room {
     private final RoomServers servers = new RoomServers(this);
     private @Nullable PackImport pendingImport;
     private IntConsumer packInvalidator = _ -> {};
+    private int structuredEndPosition;
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
     Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
@@ -45,6 +48,8 @@ public final class Room {
         stateGraph = new StateGraph(store, number);
         log = new EventLog(store, number, registry.caches, stateGraph);
         chains = new Chains(store, number);
+        byte[] structuredEnd = store.get(Table.STRUCTURED_ENDS.createKey(number));
+        structuredEndPosition = structuredEnd == null ? log.getLength() : ByteReader.getInt(structuredEnd, 0);
         int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
         idIndex = new IdIndex(store, number, log, registry.caches.idTables(), checkpoint);
         for (int position = checkpoint; position < log.getLength(); position++) {
@@ -67,6 +72,11 @@ public final class Room {
     /** Returns the number of stored events, merge and inert events included. */
     public int getLength() {
         return log.getLength();
+    }
+
+    /** Returns a position from which on every message has a plain {@link ContentForm}. */
+    public int getStructuredEndPosition() {
+        return structuredEndPosition;
     }
 
     public StoredEvent getEvent(int position) {
@@ -231,6 +241,11 @@ public final class Room {
                     appendRow(row, rows.size(), getLength() + 1 == endPosition).index,
                     row.entry().sequence());
         }
+        if (structuredEndPosition > startPosition) {
+            store.put(
+                    Table.STRUCTURED_ENDS.createKey(number),
+                    new ByteWriter().writeInt(structuredEndPosition).toByteArray());
+        }
         updateCurrentFrontier();
         registry.notifyAppended(this, startPosition, rows);
         return range.build();
@@ -243,6 +258,10 @@ public final class Room {
         log.appendRow(row, parentPositions, branch, cutPoint);
         chains.extendBranch(branch, row.id(), row.entry().sequence(), parentPositions, position);
         idIndex.addEvent(row.id(), position);
+        PackedBody body = row.entry().packedBody();
+        if (position == 0 || (body.form() == ContentForm.VERBATIM && !body.isState() && !body.isMerge())) {
+            structuredEndPosition = position + 1;
+        }
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {
             chains.storeCheckpoint();
         }

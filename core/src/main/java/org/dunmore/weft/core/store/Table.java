@@ -47,6 +47,9 @@ public enum Table {
     ORDER_LOCATIONS(0x37),
     BOOTS(0x38),
     BOOT_LENGTHS(0x39),
+    RELATIONS(0x3C),
+    THREAD_ROOTS(0x3D),
+    STRUCTURED_ENDS(0x3E),
     RETRACTED_ERASURES(0x3F),
 
     // Federation: 0x40-0x4F

@@ -30,6 +30,7 @@ public final class HistoryOrder {
 
     private final KeyValueStore store;
     private final Room room;
+    private final RelationIndex relations;
     private final PageTable<OrderBlock> blocks;
     private final PageTable<int[]> locations;
     private final List<BlockSummary> summariesById = new ArrayList<>();
@@ -65,6 +66,7 @@ public final class HistoryOrder {
         this.blocks = tables.blocks;
         this.locations = tables.locations;
         this.room = room;
+        relations = new RelationIndex(store, room);
         store.scanPrefix(
                 Table.ORDER_SUMMARIES.createKey(room.getNumber()),
                 (_, value) -> summariesById.add(BlockSummary.decode(summariesById.size(), value)));
@@ -94,7 +96,13 @@ public final class HistoryOrder {
             insertEvent(room.getEvent(indexedLength++));
         }
         flushPages();
-        return getBacklog() == 0;
+        // While the same segments of the log are cached.
+        return relations.indexSlice(indexedLength) && getBacklog() == 0;
+    }
+
+    /** Returns the relations of indexed events: all of them, once {@link #indexSlice} has returned true. */
+    public RelationIndex getRelations() {
+        return relations;
     }
 
     /**

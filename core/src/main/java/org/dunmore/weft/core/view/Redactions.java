@@ -81,6 +81,11 @@ public final class Redactions {
         return targets.mayContain(target) && isTargeted(store, room, target);
     }
 
+    boolean isTargeted(EventId targetId) {
+        return targets.mayContain(targetId)
+                && store.get(startKey(room, targetId).toByteArray()) != null;
+    }
+
     static boolean isTargeted(KeyValueStore store, Room room, StoredEvent target) {
         return store.get(startKey(room, target.getId()).toByteArray()) != null;
     }

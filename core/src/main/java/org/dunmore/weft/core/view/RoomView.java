@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -120,6 +121,12 @@ public final class RoomView {
     public boolean isShownInFull(int position) {
         ShownEvent shown = showEvent(position, createDependencies());
         return shown != null && shown.redaction() == null;
+    }
+
+    /** Returns true only if no redaction or seal affects the event {@code id} of {@code sender}. Reads no row. */
+    public boolean isUnmoderated(EventId id, String sender) {
+        updateState();
+        return !redactions.isTargeted(id) && !seals.namesSender(sender);
     }
 
     public ViewDependencies createDependencies() {

@@ -77,9 +77,7 @@ public final class Seals {
 
     /** Returns whether a seal that {@code sealFilter} accepts makes {@code event} void. */
     boolean isVoid(StoredEvent event, String sender, Predicate<StateEvent> sealFilter) {
-        for (String stateKey : List.of(
-                StateChange.USER_SEAL_PREFIX + sender,
-                StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(sender))) {
+        for (String stateKey : listSealKeys(sender)) {
             Seal seal = sealsByStateKey.get(stateKey);
             if (seal != null
                     && sealFilter.test(seal.event)
@@ -90,6 +88,16 @@ public final class Seals {
             }
         }
         return false;
+    }
+
+    boolean namesSender(String sender) {
+        return !sealsByStateKey.isEmpty() && listSealKeys(sender).stream().anyMatch(sealsByStateKey::containsKey);
+    }
+
+    private static List<String> listSealKeys(String sender) {
+        return List.of(
+                StateChange.USER_SEAL_PREFIX + sender,
+                StateChange.SERVER_SEAL_PREFIX + Identifiers.getServerName(sender));
     }
 
     /** Only an ancestor counts, because every server that holds the seal holds it too. */

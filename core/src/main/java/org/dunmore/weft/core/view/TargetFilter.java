@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.StoredEvent;
 
 /** The ID prefixes of a room's redaction targets, which spare nearly every other event a look-up in the store. */
@@ -20,8 +21,11 @@ final class TargetFilter {
     }
 
     boolean mayContain(StoredEvent event) {
-        return !prefixes.isEmpty()
-                && (isFull() || prefixes.contains((int) event.getId().getLeadingWord()));
+        return !prefixes.isEmpty() && mayContain(event.getId());
+    }
+
+    boolean mayContain(EventId id) {
+        return isFull() || prefixes.contains((int) id.getLeadingWord());
     }
 
     private boolean isFull() {

@@ -6,18 +6,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints that read a room's history: /messages, /event and /context. */
 final class HistoryEndpoints {
+    private static final int MAX_INLINE_BACKLOG = 128;
+
     private final TimelineServices services;
 
     HistoryEndpoints(TimelineServices services) {
@@ -44,11 +49,15 @@ final class HistoryEndpoints {
                 .thenApply(latestReader -> renderMessages(latestReader, startText, scan, filter));
     }
 
-    Response getEvent(Request request) {
-        RoomReader reader = openEventReader(request);
-        JsonOutput output = new JsonOutput(512);
-        reader.writeRoomEvent(readRequestedEvent(request, reader), output);
-        return Response.fromJson(output.getBytes().toByteArray());
+    CompletableFuture<Response> getEvent(Request request) {
+        RoomReader firstReader = openEventReader(request);
+        var _ = readRequestedEvent(request, firstReader);
+        HistoryOrder order = firstReader.view().getOrder();
+        boolean isIndexed = order.getBacklog() <= MAX_INLINE_BACKLOG && order.indexSlice();
+        // Aggregations need the index, but a heal of plain messages must not delay the response.
+        return isIndexed || order.getRelations().isPlainRoom()
+                ? CompletableFuture.completedFuture(renderEvent(request, firstReader))
+                : runSlices(request, firstReader, reader -> order.indexSlice() ? renderEvent(request, reader) : null);
     }
 
     CompletableFuture<Response> getContext(Request request) {
@@ -73,7 +82,8 @@ final class HistoryEndpoints {
             JsonOutput output = new JsonOutput(4096).beginObject();
             output.writeString("start", before.getCursor().toString())
                     .writeString("end", after.getCursor().toString());
-            latestReader.writeRoomEvent(event, output.writeName("event"));
+            latestReader.writeRoomEvent(
+                    Aggregations.bundleAggregations(latestReader, event), output.writeName("event"));
             latestReader.writeRoomEvents("events_before", before.getEvents(), output);
             latestReader.writeRoomEvents("events_after", after.getEvents(), output);
             List<RenderedEvent> events = new ArrayList<>(before.getEvents());
@@ -100,18 +110,31 @@ final class HistoryEndpoints {
 
     /** Completes with a reader that is valid in the task in which the last scan ended. */
     private CompletableFuture<RoomReader> runScans(Request request, RoomReader firstReader, List<HistoryScan> scans) {
-        String userId = firstReader.viewer().userId();
         ArrayDeque<HistoryScan> remaining = new ArrayDeque<>(scans);
-        CompletableFuture<RoomReader> future = services.workQueue().runSlices(userId, () -> {
-            RoomReader reader = services.openReader(firstReader.viewer(), firstReader.getRoom());
+        return runSlices(request, firstReader, reader -> {
             while (!remaining.isEmpty() && remaining.getFirst().readSlice(reader)) {
                 remaining.removeFirst();
             }
             return remaining.isEmpty() ? reader : null;
         });
+    }
+
+    /** Calls {@code slice} with a current reader until it returns a result or the client disconnects. */
+    <T> CompletableFuture<T> runSlices(
+            Request request, RoomReader firstReader, Function<RoomReader, @Nullable T> slice) {
+        CompletableFuture<T> future = services.workQueue()
+                .runSlices(
+                        firstReader.viewer().userId(),
+                        () -> slice.apply(services.openReader(firstReader.viewer(), firstReader.getRoom())));
         request.setDisconnectListener(
                 () -> future.completeExceptionally(MatrixException.createNotFoundError("the client disconnected")));
         return future;
+    }
+
+    private static Response renderEvent(Request request, RoomReader reader) {
+        JsonOutput output = new JsonOutput(512);
+        reader.writeRoomEvent(Aggregations.bundleAggregations(reader, readRequestedEvent(request, reader)), output);
+        return Response.fromJson(output.getBytes().toByteArray());
     }
 
     private static Response renderMessages(RoomReader reader, String start, HistoryScan scan, EventFilter filter) {
@@ -136,7 +159,7 @@ final class HistoryEndpoints {
     }
 
     /** The specification answers /event with 404 also if the room is forbidden. */
-    private RoomReader openEventReader(Request request) {
+    RoomReader openEventReader(Request request) {
         Viewer viewer = services.userData().authenticateRequest(request);
         Room room = services.rooms().findRoom(request.parsePathParameter("roomId", RoomId::parse));
         RoomReader reader = room == null ? null : services.openReader(viewer, room);
@@ -146,7 +169,7 @@ final class HistoryEndpoints {
         return reader;
     }
 
-    private static RenderedEvent readRequestedEvent(Request request, RoomReader reader) {
+    static RenderedEvent readRequestedEvent(Request request, RoomReader reader) {
         int position = reader.getRoom().findPosition(request.parsePathParameter("eventId", EventId::parse));
         RenderedEvent event = position < 0 ? null : reader.readEvent(position);
         if (event == null) {

@@ -89,8 +89,8 @@ final class HistoryScan {
         if (event != null
                 && filter.acceptsEvent(event)
                 && filter.acceptsRoom(reader.getRoom().getId())) {
-            events.add(event);
-            byteCount += event.json().length;
+            events.add(Aggregations.bundleAggregations(reader, event));
+            byteCount += events.getLast().json().length;
         }
         scannedCount++;
         cursor = new HistoryToken(reader.getRoom().getEvent(position).getId(), backward, from.getLogBound(backward));

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +23,17 @@ record RenderedEvent(
         return event.withObjectProperty("unsigned").remove("prev_content") == null
                 ? this
                 : new RenderedEvent(position, sender, type, stateKey, hasUrl, Json.MAPPER.writeValueAsBytes(event));
+    }
+
+    /** Returns this event with {@code property}, which is JSON of the form {@code "name":value}, in {@code unsigned}. */
+    RenderedEvent addUnsignedProperty(byte[] property) {
+        ByteWriter bytes = new ByteWriter(json.length + property.length + 1);
+        bytes.writeBytes(json, 0, json.length - 2)
+                .writeByte(',')
+                .writeBytes(property)
+                .writeByte('}')
+                .writeByte('}');
+        return new RenderedEvent(position, sender, type, stateKey, hasUrl, bytes.toByteArray());
     }
 
     static int countBytes(List<RenderedEvent> events) {

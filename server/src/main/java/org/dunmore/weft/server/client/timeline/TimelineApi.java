@@ -67,10 +67,11 @@ public final class TimelineApi {
 
     public void addRoutes(Router router) {
         HistoryEndpoints history = new HistoryEndpoints(services);
+        new RelationEndpoints(services, history).addRoutes(router);
         StateEndpoints state = new StateEndpoints(services);
         router.addAsyncRoute("GET", "/_matrix/client/v3/sync", sync::getSync)
                 .addAsyncRoute("GET", ROOM_PATH + "/messages", history::getMessages)
-                .addRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
+                .addAsyncRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
                 .addAsyncRoute("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
                 .addRoute("GET", ROOM_PATH + "/state", state::getState)
                 .addRoute("GET", ROOM_PATH + "/state/{eventType}", state::getStateEvent)

@@ -143,7 +143,9 @@ record TestUser(TestServer server, String id) {
     }
 
     CompletableFuture<Reply> startRequest(String path) {
-        HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/_matrix/client/v3" + path);
+        String version = path.matches("/rooms/[^/]+/(relations|threads).*") ? "v1" : "v3";
+        HttpRequest head =
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/_matrix/client/" + version + path);
         head.headers().add("authorization", "Bearer " + id).add("accept-encoding", server.acceptEncoding);
         CompletableFuture<Response> response = new CompletableFuture<>();
         server.router.routeRequest(

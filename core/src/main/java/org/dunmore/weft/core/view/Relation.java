@@ -1,0 +1,38 @@
+package org.dunmore.weft.core.view;
+
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code m.relates_to} property of a child event. */
+public record Relation(String type, EventId parentId) {
+    public static final String THREAD = "m.thread";
+    public static final String REPLACE = "m.replace";
+    public static final String REFERENCE = "m.reference";
+
+    /** Returns null unless the content of {@code body} has a {@code rel_type} and a valid {@code event_id}. */
+    public static @Nullable Relation fromBody(EventBody body) {
+        if (!hasNestedObject(body.content())) {
+            return null;
+        }
+        var property = Contents.parseContent(body).path("m.relates_to");
+        String type = property.path("rel_type").stringValue(null);
+        try {
+            return type == null
+                    ? null
+                    : new Relation(type, EventId.parse(property.path("event_id").stringValue("")));
+        } catch (MalformedDataException e) {
+            return null;
+        }
+    }
+
+    private static boolean hasNestedObject(byte[] content) {
+        for (int index = 1; index < content.length; index++) {
+            if (content[index] == '{') {
+                return true;
+            }
+        }
+        return false;
+    }
+}
