@@ -21,10 +21,12 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
+import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
@@ -143,6 +145,12 @@ public final class Node implements Protocol, RoomGateway {
                 .filter(peer -> !peer.getName().equals(context.getServerName()))
                 .map(peer -> peer.getStatus(scheduler.getNow()))
                 .toList();
+    }
+
+    /** Returns the peers from which the room is catching up. */
+    public List<SourceStatus> getSourceStatuses(RoomId roomId) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return replica == null ? List.of() : replica.getSourceStatuses();
     }
 
     public List<Suspension> getSuspensions() {

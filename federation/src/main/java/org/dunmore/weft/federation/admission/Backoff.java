@@ -15,8 +15,13 @@ public final class Backoff {
     }
 
     public void recordFailure(long now) {
+        recordFailure(now, 1);
+    }
+
+    /** Multiplies the delay of a first failure by {@code initialFactor}. */
+    public void recordFailure(long now, int initialFactor) {
         boolean recent = now - endMillis < maxMillis;
-        delayMillis = recent ? Math.min(2 * delayMillis, maxMillis) : initialMillis;
+        delayMillis = Math.min(recent ? 2 * delayMillis : initialFactor * initialMillis, maxMillis);
         endMillis = now + delayMillis;
     }
 

@@ -63,7 +63,7 @@ final class BridgeFinder {
         if (bridge == null
                 || !reachable.contains(bridge)
                 || (now >= bridgeEndMillis
-                        && !replica.getLink(bridge).getSubscription().isGrafted())) {
+                        && !replica.getLink(bridge).getSubscription().isFetching())) {
             bridge = reachable.isEmpty() ? null : reachable.get(scheduler.drawRandom(reachable.size()));
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isShared() ? 4 : 1);
         }

@@ -1,8 +1,11 @@
 package org.dunmore.weft.federation.fanout;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Peer;
@@ -15,32 +18,50 @@ final class MemberRanking {
     /** With all members near and reachable, each server has this many children. */
     private static final int FAN_OUT = 4;
 
-    private MemberRanking() {}
+    private final List<Peer> rankedMembers;
+    private final Map<Peer, Integer> indexes = new HashMap<>();
+    private final int ownIndex;
 
-    /**
-     * Returns the members ranked above {@code self}, most preferred first: its parent in a complete tree, then those
-     * on either side of that one, by distance in rank.
-     */
-    static List<Peer> getParentCandidates(RoomId roomId, Peer self, List<Peer> members) {
+    MemberRanking(RoomId roomId, Peer self, List<Peer> members) {
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
                 .thenComparingLong(peer -> HashCommon.murmurHash3(
                         peer.getNameHash() ^ roomId.createEventId().getLeadingWord()))
                 .thenComparing(Peer::getName);
-        List<Peer> superiors = members.stream()
-                .filter(member -> order.compare(member, self) < 0)
-                .sorted(order)
-                .toList();
-        int idealIndex = (superiors.size() - 1) / FAN_OUT;
-        return IntStream.range(0, superiors.size())
+        rankedMembers = members.stream().sorted(order).toList();
+        rankedMembers.forEach(member -> indexes.put(member, indexes.size()));
+        ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
+    }
+
+    /** Returns the other members, highest first. */
+    List<Peer> getRankedMembers() {
+        return rankedMembers;
+    }
+
+    /** Returns the index of {@code peer} in {@link #getRankedMembers}, or that list's size if it is not a member. */
+    int getIndex(Peer peer) {
+        return indexes.getOrDefault(peer, indexes.size());
+    }
+
+    boolean ranksAboveSelf(Peer peer) {
+        return getIndex(peer) < ownIndex;
+    }
+
+    /**
+     * Returns the members ranked above this server, most preferred first: its parent in a complete tree, then those
+     * on either side of that one, by distance in rank.
+     */
+    List<Peer> listParentCandidates() {
+        int idealIndex = (ownIndex - 1) / FAN_OUT;
+        return IntStream.range(0, ownIndex)
                 .boxed()
-                .sorted(Comparator.comparingInt((Integer index) -> getTier(superiors.get(index)))
+                .sorted(Comparator.comparingInt((Integer index) -> getTier(rankedMembers.get(index)))
                         .thenComparingInt(index -> Math.abs(4 * (index - idealIndex) - 1)))
-                .map(superiors::get)
+                .map(rankedMembers::get)
                 .toList();
     }
 
     /** Servers that should not relay, and then those that cannot be dialed, rank last. */
-    private static int getTier(Peer peer) {
+    static int getTier(Peer peer) {
         if (peer.getAddresses().isEmpty()) {
             return 2;
         }

@@ -57,7 +57,13 @@ final class PresenceMap {
         Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>();
         for (RoomLink link : replica.getLinks()) {
             if (link.isEager() && replica.isMember(link.getPeer().getName())) {
-                currentReports.put(link, link.isSuspended() ? Set.of() : link.getPresence());
+                currentReports.put(
+                        link,
+                        link.isSuspended()
+                                        || !(link.isTreeEdge()
+                                                || link.getSubscription().isFetching())
+                                ? Set.of()
+                                : link.getPresence());
             }
         }
         if (!currentReports.equals(reports) || !members.equals(replica.getMembers())) {

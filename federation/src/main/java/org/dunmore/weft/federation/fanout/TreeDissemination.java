@@ -2,10 +2,12 @@ package org.dunmore.weft.federation.fanout;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
@@ -15,8 +17,11 @@ import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One spanning tree for each room, for live events and gaps alike (docs/dissemination.md).
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * links to the next candidates reveal a parent that withholds, and replace one that fails.
  */
 public final class TreeDissemination implements Dissemination {
+    private static final Logger LOG = LoggerFactory.getLogger(TreeDissemination.class);
     private static final int NEIGHBOR_COUNT = 3;
     private static final int MAX_PARALLEL_PROBES = 4;
     private static final long SEARCH_POLL_MILLIS = 250;
@@ -42,6 +48,8 @@ public final class TreeDissemination implements Dissemination {
     /** In a larger room, a hostile link across a split would cost so much that lazy links follow a heal at once. */
     static final int LARGE_ROOM_SIZE = 16;
 
+    private static final long MIN_DEMOTION_MILLIS = 30_000;
+    private static final long MAX_DEMOTION_MILLIS = 3_600_000;
     private static final int LARGE_FEDERATION_SIZE = 64;
     private static final long RECOVERY_MILLIS = 15_000;
 
@@ -54,7 +62,16 @@ public final class TreeDissemination implements Dissemination {
     private final PresenceMap presence;
     private final BridgeFinder bridgeFinder;
     private final LinkTiming timing;
-    private final Failover failover;
+    private final SiteContacts contacts;
+    /** The former parents that another neighbor has overtaken. Each ranks behind all others until its backoff ends. */
+    private final Map<Peer, Backoff> demotions = new HashMap<>();
+
+    private MemberRanking ranking;
+    /** The members of each other site by rank. Empty unless this server may link to other sites. */
+    private List<List<Peer>> remoteSites = List.of();
+
+    private List<Peer> neighbors = List.of();
+    private int siteRank;
     private List<Peer> rankedMembers = List.of();
     private int rankedDirectoryVersion = -1;
     private List<Peer> candidates = List.of();
@@ -82,32 +99,45 @@ public final class TreeDissemination implements Dissemination {
         self = directory.getPeer(context.getServerName());
         presence = new PresenceMap(context.scheduler(), replica, self);
         bridgeFinder = new BridgeFinder(context.scheduler(), dialer, replica, presence);
-        timing = new LinkTiming(replica, presence, context.settings().metered());
-        failover = new Failover(peers, replica, context.settings().metered());
+        timing = new LinkTiming(replica, context.settings().metered());
+        contacts = new SiteContacts(dialer);
+        ranking = new MemberRanking(replica.getRoom().getId(), self, rankedMembers);
     }
 
     @Override
     public long updateLinks(long now) {
         if (!replica.isJoined()) {
             parent = null;
+            siteRank = 0;
             replica.getLinks().forEach(link -> link.setOwnMode(LinkMode.NONE));
             return Scheduler.NEVER;
         }
         if (!rankedMembers.equals(replica.getMembers()) || rankedDirectoryVersion != directory.getVersion()) {
             rankedMembers = replica.getMembers();
             rankedDirectoryVersion = directory.getVersion();
-            candidates = MemberRanking.getParentCandidates(replica.getRoom().getId(), self, rankedMembers);
+            ranking = new MemberRanking(replica.getRoom().getId(), self, rankedMembers);
+            candidates = ranking.listParentCandidates();
         }
         timing.countMembers();
-        List<Peer> neighbors = selectNeighbors(now);
-        updateParent(neighbors, now);
+        siteRank = (int) candidates.stream()
+                .filter(peer -> !peer.isShared() && !peer.isUnreachable() && !peer.isOverdue() && !isDemoted(peer, now))
+                .count();
+        remoteSites = mayLinkToOtherSites() ? RemoteSites.groupMembers(ranking.getRankedMembers()) : List.of();
+        neighbors = selectNeighbors(now);
+        updateParent(now);
         lengthAtLastUpdate = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, lengthAtLastUpdate) : lengthAtLastUpdate;
-        boolean searching = failover.updateStandby(parent, neighbors, now) || (parent == null && !candidates.isEmpty());
+        boolean searching = parent == null ? !candidates.isEmpty() : parent.isOverdue();
+        boolean contactsLinked = contacts.updateContacts(
+                siteRank < NEIGHBOR_COUNT && !context.settings().metered() ? remoteSites : List.of(),
+                siteRank,
+                lengthAtLastUpdate,
+                replica.getPendingEventCount(),
+                now);
         long nextMillis = bridgeFinder.updateBridge(now);
-        setLinkModes(neighbors, now);
+        setLinkModes(now);
         nextMillis = Math.min(nextMillis, presence.updateReports(now));
-        if (!presence.getAbsences().isEmpty()) {
+        if (contactsLinked || !presence.getAbsences().isEmpty()) {
             nextMillis = Math.min(nextMillis, now + 2 * SEARCH_POLL_MILLIS);
         }
         if (searching) {
@@ -124,9 +154,83 @@ public final class TreeDissemination implements Dissemination {
         return timing.getAnnounceIntervalMillis(link);
     }
 
+    /**
+     * A hostile member asks every server to follow it. So only the top members of a site follow a server of another
+     * site, and only one from each.
+     */
     @Override
-    public long getRepairDelayMillis(RoomLink link) {
-        return timing.getRepairDelayMillis(link);
+    public boolean acceptsChild(RoomLink link) {
+        Peer child = link.getPeer();
+        if (!link.isEager() || ranking.ranksAboveSelf(child)) {
+            return false;
+        }
+        if (!child.isShared()) {
+            return true;
+        }
+        if (!mayLinkToOtherSites()) {
+            return false;
+        }
+        // Servers behind NAT cannot dial each other, so each may need its own edge.
+        if (child.getAddresses().isEmpty()) {
+            return true;
+        }
+        return replica.getLinks().stream()
+                        .noneMatch(other -> other.isEager()
+                                && !other.isSuspended()
+                                && other.getPeer().getSite().equals(child.getSite())
+                                && ranking.getIndex(other.getPeer()) < ranking.getIndex(child)
+                                && !other.getPeer().isOverdue())
+                && (siteRank == 0 || getRankInSite(child) == 0 || rankedMembers.size() < LARGE_ROOM_SIZE);
+    }
+
+    @Override
+    public int getSiteRank() {
+        return siteRank;
+    }
+
+    @Override
+    public boolean comparesLinks() {
+        return siteRank == 0
+                && remoteSites.size() > 1
+                && remoteSites.size() <= SiteContacts.MAX_SITE_COUNT
+                && !context.settings().metered();
+    }
+
+    /** Any member can win with an event that it has shown to nobody else, so only this server's own neighbors count. */
+    @Override
+    public void recordLateTree(Peer winner) {
+        long now = context.scheduler().getNow();
+        if (parent != null
+                && !parent.equals(winner)
+                && neighbors.contains(winner)
+                && !isDemoted(parent, now)
+                && now - parentSinceMillis > parent.getPeriodMillis()) {
+            demotions
+                    .computeIfAbsent(parent, _ -> new Backoff(MIN_DEMOTION_MILLIS, MAX_DEMOTION_MILLIS))
+                    .recordFailure(now);
+            setParent(winner, now);
+            replica.wakeNow();
+        }
+    }
+
+    private boolean isDemoted(Peer peer, long now) {
+        Backoff demotion = demotions.get(peer);
+        return replica.isSuspended(peer) || (demotion != null && now < demotion.getEndMillis());
+    }
+
+    private boolean mayLinkToOtherSites() {
+        return siteRank < NEIGHBOR_COUNT || rankedMembers.size() < LARGE_ROOM_SIZE;
+    }
+
+    /** Returns how many members of its own site rank above {@code peer}, or 0 if it is not at another site. */
+    private int getRankInSite(Peer peer) {
+        return peer.isShared()
+                ? remoteSites.stream()
+                        .mapToInt(site -> site.indexOf(peer))
+                        .filter(index -> index >= 0)
+                        .findFirst()
+                        .orElse(0)
+                : 0;
     }
 
     @Override
@@ -144,6 +248,8 @@ public final class TreeDissemination implements Dissemination {
     private List<Peer> selectNeighbors(long now) {
         List<Peer> usable = new ArrayList<>();
         List<Peer> failed = new ArrayList<>();
+        // In a heal an overdue neighbor may only be busy. It stays the parent, and the fetch scheduler goes around it.
+        boolean replacesOverdue = !peers.isHealing();
         int nearCount = 0;
         int probeCount = 0;
         for (Peer candidate : candidates) {
@@ -155,27 +261,30 @@ public final class TreeDissemination implements Dissemination {
             } else if (candidate.getDistanceClass() < 0) {
                 dialer.renewDemand(candidate, Dialer.Demand.PROBE);
                 probeCount++;
-            } else if (!replica.isSuspended(candidate) && (!candidate.isOverdue() || peers.isHealing())) {
+            } else if (!replica.isSuspended(candidate) && !(replacesOverdue && candidate.isOverdue())) {
                 usable.add(candidate);
-                nearCount += candidate.isShared() ? 0 : 1;
+                nearCount += candidate.isShared() || isDemoted(candidate, now) ? 0 : 1;
             }
         }
         distancesPending = probeCount > 0;
-        if (usable.isEmpty()) {
-            failed.forEach(candidate -> dialer.renewDemand(candidate, selectParentProbe(candidate)));
-        } else if (nearCount < NEIGHBOR_COUNT) {
-            boolean needsStandby = usable.size() == 1 && failover.isLargeGapInTransit(now);
-            // The top server of a site must find a near candidate before a gap starts to cross from a far one.
-            for (Peer candidate : failed) {
+        boolean orphaned = usable.stream().allMatch(peer -> isDemoted(peer, now));
+        for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
+            if (orphaned) {
+                boolean likelyParent = getRankInSite(candidate) < NEIGHBOR_COUNT;
+                dialer.renewDemand(candidate, likelyParent ? selectParentProbe(candidate) : Dialer.Demand.PROBE);
+            } else {
+                // The top server of a site must find a local candidate before a gap starts to cross from another site.
                 boolean urgent = nearCount == 0
                         && candidate.getDistanceClass() == 0
                         && !context.settings().metered();
-                Dialer.Demand demand = needsStandby ? Dialer.Demand.PARENT_PROBE : Dialer.Demand.RECHECK;
-                dialer.renewDemand(candidate, urgent ? Dialer.Demand.FAST_PROBE : demand);
+                dialer.renewDemand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.RECHECK);
             }
         }
-        // After a heal, working links are not exchanged for new ones across the link until its gaps have crossed.
-        usable.sort(Comparator.comparingInt(Peer::getDistanceClass)
+        usable.sort(Comparator.comparing((Peer peer) -> isDemoted(peer, now))
+                .thenComparing(Peer::isShared)
+                .thenComparingInt(this::getRankInSite)
+                .thenComparingInt(this::getPathCost)
+                // After a heal, working links are not exchanged for new ones until the gaps have crossed.
                 .thenComparing(peer -> !peer.isConnected() && isRecentlyRecovered(peer, now)));
         return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
     }
@@ -183,7 +292,7 @@ public final class TreeDissemination implements Dissemination {
     private Dialer.Demand selectParentProbe(Peer candidate) {
         int length = replica.getRoom().getLength();
         if (length > lengthAtLastUpdate
-                && length - lengthWithParent >= Failover.LARGE_GAP_EVENT_COUNT
+                && length - lengthWithParent >= Announce.LARGE_GAP_EVENT_COUNT
                 && candidate.hasShortRoundTrip()) {
             return Dialer.Demand.GAP_PROBE;
         }
@@ -193,36 +302,42 @@ public final class TreeDissemination implements Dissemination {
         return fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE;
     }
 
-    private void updateParent(List<Peer> neighbors, long now) {
+    private void updateParent(long now) {
         if (parent != null && !isUsable(parent)) {
-            Peer standby = failover.getStandby();
-            parent = standby != null && isUsable(standby) ? standby : null;
-            parentSinceMillis = now;
+            parent = null;
         }
-        if (parent == null) {
-            searchParent(neighbors, now);
-        } else if (!neighbors.isEmpty()
-                && !parent.isOverdue()
-                && !neighbors.getFirst().equals(parent)
-                && neighbors.getFirst().isConnected()
-                && now - replica.getLink(neighbors.getFirst()).getBudget().getSuspendedUntil() > PROBATION_MILLIS) {
-            Peer preferred = neighbors.getFirst();
-            boolean idle = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
-                    && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
-            if ((parent.isShared() && !preferred.isShared())
-                    || (idle && !preferred.isShared())
-                    || (idle && preferred.getDistanceClass() < parent.getDistanceClass())) {
-                setParent(preferred, now);
-            }
+        if (parent == null || (parent.isOverdue() && !neighbors.contains(parent))) {
+            searchParent(now);
+            return;
         }
+        Peer preferred = neighbors.isEmpty() ? parent : neighbors.getFirst();
+        if (preferred.equals(parent)
+                || !preferred.isConnected()
+                || now - replica.getLink(preferred).getBudget().getSuspendedUntil() <= PROBATION_MILLIS) {
+            return;
+        }
+        boolean idle = now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
+                && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
+        boolean better = preferred.isShared()
+                ? (getPathCost(preferred) < getPathCost(parent) || getRankInSite(preferred) < getRankInSite(parent))
+                        && (idle || (now - parentSinceMillis < parent.getRoundTripMillis() && demotions.isEmpty()))
+                : idle || (parent.isShared() && !demotions.containsKey(preferred));
+        if (better) {
+            setParent(preferred, now);
+        }
+    }
+
+    /** Orders paths by their measured capacity, and then by their round trip. */
+    private int getPathCost(Peer peer) {
+        return peer.isShared() ? Byte.MAX_VALUE * peers.getSites().getCapacityClass(peer) + peer.getDistanceClass() : 0;
     }
 
     private boolean isUsable(Peer peer) {
-        return peer.isConnected() && !replica.isSuspended(peer) && candidates.contains(peer);
+        return peer.isConnected() && !replica.isSuspended(peer) && ranking.ranksAboveSelf(peer);
     }
 
-    private void searchParent(List<Peer> neighbors, long now) {
-        connecting.removeIf(peer -> peer.isUnreachable() || replica.isSuspended(peer) || !candidates.contains(peer));
+    private void searchParent(long now) {
+        connecting.removeIf(peer -> peer.isUnreachable() || replica.isSuspended(peer) || !ranking.ranksAboveSelf(peer));
         boolean overdue = !connecting.isEmpty()
                 && now - connectingSinceMillis
                         > CANDIDATE_TIMEOUT_MILLIS + 4L * connecting.getLast().getRoundTripMillis();
@@ -230,7 +345,9 @@ public final class TreeDissemination implements Dissemination {
                 || connecting.size() > 1
                 || (!distancesPending && neighbors.stream().allMatch(Peer::isShared));
         for (Peer peer : Stream.concat(neighbors.stream(), connecting.stream()).toList()) {
-            if (peer.isConnected() && (!peer.isShared() || farAllowed || connecting.contains(peer))) {
+            if (peer.isConnected()
+                    && !peer.isOverdue()
+                    && (!peer.isShared() || farAllowed || connecting.contains(peer))) {
                 setParent(peer, now);
                 return;
             }
@@ -248,12 +365,17 @@ public final class TreeDissemination implements Dissemination {
     }
 
     private void setParent(Peer peer, long now) {
+        LOG.debug(
+                "{}: the parent in {} is now {}",
+                self.getName(),
+                replica.getRoom().getId(),
+                peer.getName());
         parent = peer;
         parentSinceMillis = now;
         connecting.clear();
     }
 
-    private void setLinkModes(List<Peer> neighbors, long now) {
+    private void setLinkModes(long now) {
         Peer bridge = bridgeFinder.getBridge();
         for (Peer neighbor : neighbors) {
             if (parent != null && mayConnectLazily(neighbor, now)) {
@@ -267,13 +389,14 @@ public final class TreeDissemination implements Dissemination {
         }
         for (RoomLink link : replica.getLinks()) {
             Peer peer = link.getPeer();
-            if (peer.equals(parent) || peer.equals(failover.getStandby())) {
+            if (peer.equals(parent)) {
                 link.setOwnMode(LinkMode.EAGER);
             } else {
-                boolean lazy = peer.equals(bridge) || neighbors.contains(peer);
+                boolean lazy = peer.equals(bridge) || neighbors.contains(peer) || contacts.isLinked(peer, now);
                 link.setOwnMode(lazy ? LinkMode.LAZY : LinkMode.NONE);
             }
         }
+        replica.getLinks().forEach(link -> link.setChildAccepted(acceptsChild(link)));
     }
 
     private static boolean isRecentlyRecovered(Peer peer, long now) {

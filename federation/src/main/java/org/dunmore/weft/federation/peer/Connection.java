@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** An authenticated connection: its liveness, its queued work in each direction, and back-pressure. */
 public final class Connection {
     /** The overhead that a repeated response is charged, which holds such responses to 500 kB/s. */
-    public static final int SENT_BYTES_PER_COST = 10;
+    private static final int SENT_BYTES_PER_COST = 10;
 
     /** Over a long round trip, that is 12.5 kB/s after a burst of 500 kB. */
     private static final int COST_PER_DISTANT_BYTE = 4;
@@ -67,6 +67,8 @@ public final class Connection {
     long lastHeardMillis;
     long lastUsedMillis;
     long sentDirectoryDigest;
+    /** How many digests the peer may still answer with a summary. */
+    int unansweredDigestCount;
     /** The bytes of all sent messages but subscriptions. */
     long sentControlBytes;
 
@@ -90,6 +92,8 @@ public final class Connection {
     private long lastWrittenMillis;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long lastPongMillis = Scheduler.DISTANT_PAST;
+    private long lastPingMillis = Scheduler.DISTANT_PAST;
+    private boolean awaitsPong;
     private long requestMillis;
     private long responseDeadline = Scheduler.NEVER;
     private long overdueDeadline = Scheduler.NEVER;
@@ -177,6 +181,10 @@ public final class Connection {
         unsentBytes += frame.length;
         sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
+        if (message instanceof Ping) {
+            lastPingMillis = now;
+            awaitsPong = true;
+        }
         acknowledgeDeadline = Scheduler.NEVER;
         if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
             requestMillis = now;
@@ -193,6 +201,13 @@ public final class Connection {
     public void checkAlive(long silenceMillis) {
         if (responseDeadline == Scheduler.NEVER
                 && scheduler.getNow() - lastHeardMillis >= silenceMillis + getCongestionMillis()) {
+            sendMessage(new Ping());
+        }
+    }
+
+    /** Sends a ping, at most one in a period. */
+    public void measureQueueDelay() {
+        if (scheduler.getNow() - lastPingMillis >= peer.getPeriodMillis()) {
             sendMessage(new Ping());
         }
     }
@@ -293,7 +308,9 @@ public final class Connection {
 
     /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
     public void rejectPeer(String cause) {
-        peer.protocolFaults.recordFailure(scheduler.getNow());
+        // The peer can repeat the violation at each server that shares this one's link.
+        peer.protocolFaults.recordFailure(
+                scheduler.getNow(), peer.hasLongRoundTrip() ? manager.getSites().getOwnSiteSize() : 1);
         peer.evidence = cause;
         manager.closeConnection(this, true, cause);
     }
@@ -305,7 +322,12 @@ public final class Connection {
                 && unsentBytes < MAX_UNSENT_BYTES
                 && lastHeardMillis - lastPongMillis >= MIN_PONG_INTERVAL_MILLIS) {
             lastPongMillis = lastHeardMillis;
-            sendMessage(new Pong());
+            sendMessage(new Pong(true));
+        } else if (message instanceof Pong pong && pong.immediate() && awaitsPong) {
+            awaitsPong = false;
+            if (!scheduler.hasStalledSince(lastPingMillis)) {
+                peer.path.recordPing(lastHeardMillis - lastPingMillis);
+            }
         } else if (!(message instanceof Pong)) {
             scheduleAcknowledgement();
         }

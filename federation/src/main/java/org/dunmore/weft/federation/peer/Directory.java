@@ -168,6 +168,10 @@ public final class Directory {
     }
 
     long handleSummary(Connection connection, DirectorySummary message) {
+        if (connection.unansweredDigestCount == 0) {
+            return message.hashes().size();
+        }
+        connection.unansweredDigestCount--;
         Set<Long> heldHashes = new HashSet<>(message.hashes());
         List<byte[]> missing = new ArrayList<>();
         records.forEach((hash, record) -> {

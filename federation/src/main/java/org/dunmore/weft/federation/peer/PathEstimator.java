@@ -1,6 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
-/** The delay of the path to one peer, from the round trips of TCP handshakes. */
+/** The delay of the path to one peer, from the round trips of TCP handshakes and of pings. */
 final class PathEstimator {
     /** A peer with a shorter round trip is on this server's local network, unless site labels say otherwise. */
     static final int LOCAL_ROUND_TRIP_MILLIS = 20;
@@ -10,8 +10,12 @@ final class PathEstimator {
     /** A request, its response, and two retransmissions. */
     private static final int PERIOD_ROUND_TRIPS = 3;
 
+    /** A busy server delays a ping by less than this. */
+    private static final int MIN_QUEUE_DELAY_MILLIS = 50;
+
     private int roundTripMillis = -1;
     private int minRoundTripMillis = -1;
+    private long queueDelayMillis;
 
     /** {@code afterOutage} says that the route may have changed since the last sample. */
     void recordRoundTrip(int millis, boolean afterOutage) {
@@ -20,6 +24,16 @@ final class PathEstimator {
                 && (afterOutage || millis >= 4 * LOCAL_ROUND_TRIP_MILLIS);
         roundTripMillis = millis;
         minRoundTripMillis = minRoundTripMillis < 0 || leftLocalNetwork ? millis : Math.min(minRoundTripMillis, millis);
+    }
+
+    /** A queue comes and goes as TCP probes for bandwidth, so the estimate rises at once and falls slowly. */
+    void recordPing(long millis) {
+        queueDelayMillis = Math.max(millis - minRoundTripMillis, queueDelayMillis / 2);
+    }
+
+    /** Returns whether recent pings waited in a queue for a quarter of the round trip, which shows a full link. */
+    boolean isSaturated() {
+        return queueDelayMillis > MIN_QUEUE_DELAY_MILLIS + minRoundTripMillis / 4;
     }
 
     /** Returns the latest round trip, or -1 before the first sample. */

@@ -123,6 +123,12 @@ public final class Peer {
         return path.getPeriodMillis(isShared()) + (connection == null ? 0 : connection.getCongestionMillis());
     }
 
+    /** Returns whether the link to the peer was full at the last calls of {@link Connection#measureQueueDelay}. */
+    public boolean isPathSaturated() {
+        return path.isSaturated()
+                || (connection != null && connection.getCongestionMillis() > path.getMinRoundTripMillis() + 100);
+    }
+
     /** Returns the peer's site label, else the name that it gives its site, else an empty string. Both are claims. */
     public String getSite() {
         return descriptor == null || descriptor.site().isEmpty() ? reportedSiteName : descriptor.site();

@@ -84,6 +84,7 @@ public final class PeerManager {
     private final Listener listener;
     private final Directory directory;
     private final SiteMap sites;
+    private final RefusedConnections refusedConnections;
     private final Dialer dialer;
     private final SeedDialer seedDialer;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
@@ -107,6 +108,7 @@ public final class PeerManager {
         scheduler = context.scheduler();
         directory = new Directory(context, new DirectoryListener());
         sites = new SiteMap(context.getServerName());
+        refusedConnections = new RefusedConnections(scheduler);
         dialer = new Dialer(context, this);
         seedDialer = new SeedDialer(context, this);
         forwardAlarm = new Alarm(scheduler, this::forwardRecords);
@@ -369,6 +371,10 @@ public final class PeerManager {
                     now + REFUSAL_DELAY_MILLIS, () -> scheduler.emitEffect(new Effect.Close(connectionId)));
             return;
         }
+        if (peer.protocolFaults.getEndMillis() > now && peer.hasLongRoundTrip()) {
+            refusedConnections.holdConnection(connectionId, peer.getName(), peer.protocolFaults.getEndMillis());
+            return;
+        }
         if (peer.getName().equals(context.getServerName())
                 || peer.protocolFaults.getEndMillis() > now
                 || (existing != null && winsSimultaneousOpen(existing, outbound))) {
@@ -470,6 +476,7 @@ public final class PeerManager {
 
     private void sendDirectoryDigest(Connection connection) {
         connection.sentDirectoryDigest = directory.getDigest();
+        connection.unansweredDigestCount++;
         connection.sendMessage(new DirectoryDigest(directory.getDigest()));
     }
 

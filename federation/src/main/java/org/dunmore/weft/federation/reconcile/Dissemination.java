@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.Map;
+import org.dunmore.weft.federation.peer.Peer;
 
 /** The policy of one room for which peers to link with and how events travel among them. */
 public interface Dissemination {
@@ -9,8 +10,17 @@ public interface Dissemination {
 
     long getAnnounceIntervalMillis(RoomLink link);
 
-    /** Returns how long events that {@code link} announced may be missing before this server fetches them there. */
-    long getRepairDelayMillis(RoomLink link);
+    /** Returns whether this server follows the peer of {@code link} if that asks for an eager link. */
+    boolean acceptsChild(RoomLink link);
+
+    /** Returns how many reachable members of this server's site rank above it. */
+    int getSiteRank();
+
+    /** Returns whether this server tries the links to several sites for one gap, on behalf of its own site. */
+    boolean comparesLinks();
+
+    /** Records that {@code winner} delivered events that the tree had not delivered in time. */
+    void recordLateTree(Peer winner);
 
     /** Returns the wall-clock time since which each member has been out of contact. */
     Map<String, Long> getUnreachableMembers();

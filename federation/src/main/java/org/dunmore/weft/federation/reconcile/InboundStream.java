@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.federation.admission.RateMeter;
+import org.dunmore.weft.federation.fetch.DuplicateMeter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Credit;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reassembles the packs of one subscription and imports them in order. */
 final class InboundStream implements Connection.StreamWorker {
+    /** Smaller packs are live traffic, which says nothing about a gap. */
+    static final int MIN_GAP_PACK_BYTES = 4096;
+
     private static final int STATUS_BYTES = 8;
 
     /** A usual pack of 4,096 events takes three slices, and its last few events are hashed in the slice that stores it. */
@@ -37,7 +42,8 @@ final class InboundStream implements Connection.StreamWorker {
     private static final int MIN_CREDIT_BYTES = MIN_WINDOW_BYTES / 3;
 
     /** A whole pack, or a status if {@code status} is not null. */
-    private record Item(byte[] bytes, @Nullable Status status) {}
+    private record Item(
+            byte[] bytes, int eventCount, @Nullable Status status) {}
 
     final int id;
     final RoomLink link;
@@ -47,9 +53,12 @@ final class InboundStream implements Connection.StreamWorker {
     /** The length of the log when the subscription's heads were taken. */
     final int openedLength;
 
+    final DuplicateMeter duplicates;
+
     private final RoomReplica replica;
     private final RoomImporter importer;
     private final StreamTable table;
+    private final RateMeter byteRate;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
     private byte @Nullable [] resumedPrefix;
     private @Nullable ByteWriter partialPack;
@@ -59,7 +68,8 @@ final class InboundStream implements Connection.StreamWorker {
     private boolean largeGap;
     private int bufferedBytes;
     private int uncreditedBytes;
-    private long receivedBytes;
+    private int queuedEventCount;
+    private boolean lastPackUseful = true;
     private long lastChunkMillis;
     private long caughtUpMillis = Scheduler.NEVER;
 
@@ -80,6 +90,9 @@ final class InboundStream implements Connection.StreamWorker {
         openedMillis = replica.getNow();
         openedLength = replica.getRoom().getLength();
         lastChunkMillis = openedMillis;
+        byteRate = new RateMeter(openedMillis);
+        duplicates =
+                new DuplicateMeter(openedLength, openedMillis + link.getPeer().getRoundTripMillis());
     }
 
     /** Returns how many bytes the source may send ahead of the import. */
@@ -101,11 +114,13 @@ final class InboundStream implements Connection.StreamWorker {
                     "chunk of " + chunk.bytes().length + " bytes is too short or exceeds its pack");
         }
         lastChunkMillis = replica.getNow();
-        receivedBytes += chunk.bytes().length;
+        if (!link.getSubscription().admitPack(chunk.packLength())) {
+            return;
+        }
         recordProgress(chunk);
         if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;
-            enqueueItem(new Item(chunk.bytes(), null));
+            enqueueItem(new Item(chunk.bytes(), PackCodec.readEventCount(chunk.bytes()), null));
             return;
         }
         ByteWriter pack = partialPack != null ? partialPack : startPartialPack(chunk);
@@ -116,7 +131,7 @@ final class InboundStream implements Connection.StreamWorker {
         addBufferedBytes(chunk.bytes().length);
         if (end == partialPackLength) {
             endPartialPack();
-            enqueueItem(new Item(pack.toByteArray(), null));
+            enqueueItem(new Item(pack.toByteArray(), PackCodec.readEventCount(pack.getBuffer()), null));
         }
     }
 
@@ -127,7 +142,7 @@ final class InboundStream implements Connection.StreamWorker {
         // FORBIDDEN can interrupt a pack, and another room's chunks may follow at once.
         endPartialPack();
         lastChunkMillis = replica.getNow();
-        enqueueItem(new Item(new byte[STATUS_BYTES], status));
+        enqueueItem(new Item(new byte[STATUS_BYTES], 0, status));
     }
 
     /** Releases the buffers, and returns the received part of a pack from which another stream can resume. */
@@ -157,7 +172,11 @@ final class InboundStream implements Connection.StreamWorker {
 
     /** Returns whether the queued packs are likely to hold new events. */
     boolean isProgressing() {
-        return link.getBudget().wasLastPackUseful();
+        return lastPackUseful;
+    }
+
+    void recordPack(boolean useful) {
+        lastPackUseful = useful;
     }
 
     boolean isCaughtUp() {
@@ -168,24 +187,25 @@ final class InboundStream implements Connection.StreamWorker {
         return backlogCount;
     }
 
-    /**
-     * Returns the backlog of a large gap whose bytes are arriving, else 0. While a slow link carries the first chunk,
-     * returns 1.
-     */
-    int getLargeBacklogCount() {
+    /** Returns whether the bytes of a large gap are arriving, or a slow link is carrying the stream's first chunk. */
+    boolean isReceivingGap() {
         long activeSinceMillis = replica.getNow() - MAX_SILENCE_MILLIS - connection.getCongestionMillis();
         boolean receivesFrame = connection.getLastPartialFrameMillis() > activeSinceMillis;
-        if (!link.getBudget().hasProgressCredit()) {
-            return 0;
-        }
         if (!largeGap) {
-            return receivesFrame && !isCaughtUp() && !link.getPeer().hasShortRoundTrip() ? 1 : 0;
+            return receivesFrame && !isCaughtUp() && !link.getPeer().hasShortRoundTrip();
         }
-        return receivesFrame || hasWork() || lastChunkMillis > activeSinceMillis ? backlogCount : 0;
+        return lastPackUseful && (receivesFrame || hasWork() || lastChunkMillis > activeSinceMillis);
     }
 
-    long getReceivedBytes() {
-        return receivedBytes;
+    /** Returns how many events the peer has sent or promised that are not yet stored. */
+    long getPendingEventCount() {
+        return (long) backlogCount
+                + queuedEventCount
+                + (partialPack == null ? 0 : PackCodec.readEventCount(partialPack.getBuffer()));
+    }
+
+    long getBytesPerSecond() {
+        return byteRate.getRatePerSecond(replica.getNow());
     }
 
     int getBufferedBytes() {
@@ -285,19 +305,16 @@ final class InboundStream implements Connection.StreamWorker {
     private void recordProgress(PackChunk chunk) {
         boolean wasLargeGap = largeGap;
         backlogCount = chunk.backlogCount();
-        largeGap = backlogCount > 0 && (wasLargeGap || chunk.packLength() >= TransferMeter.MIN_BULK_PACK_BYTES);
+        boolean hasMore = backlogCount > 0 || chunk.offset() + chunk.bytes().length < chunk.packLength();
+        largeGap = hasMore
+                && (wasLargeGap || chunk.packLength() >= MIN_GAP_PACK_BYTES)
+                && (backlogCount > 0 || link.getPeer().isShared());
         if (largeGap != wasLargeGap) {
             replica.wakeNow();
         }
-        if (link.getBudget().hasProgressCredit()) {
-            link.getBudget().spendProgressCredit(chunk.bytes().length);
-            // From a near relay, large packs with nothing behind them are live traffic, such as a flood of forks.
-            if (link.getBacklogCount() > 0
-                    || (chunk.packLength() > PackChunk.MAX_BYTES
-                            && !link.getPeer().hasShortRoundTrip())) {
-                replica.getProgress().getTransfer().recordChunk(chunk, lastChunkMillis);
-                table.getTransfer().recordChunk(chunk, lastChunkMillis);
-            }
+        byteRate.addCount(chunk.bytes().length, link.getPeer().getPeriodMillis(), lastChunkMillis);
+        if (largeGap) {
+            replica.getSites().recordGapBytes(link.getPeer(), chunk.bytes().length, lastChunkMillis);
         }
     }
 
@@ -328,12 +345,14 @@ final class InboundStream implements Connection.StreamWorker {
 
     private void enqueueItem(Item item) {
         items.add(item);
+        queuedEventCount += item.eventCount;
         addBufferedBytes(item.bytes.length);
         connection.addQueuedBytes(item.bytes.length);
         connection.scheduleInbound(this);
     }
 
     private void removeItem() {
+        queuedEventCount -= items.element().eventCount;
         int length = items.remove().bytes.length;
         addBufferedBytes(-length);
         connection.addQueuedBytes(-length);

@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.fetch.FetchTarget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -21,7 +22,6 @@ final class LinkAdvertiser {
     private static final int BUSY_TIP_COUNT = 4;
     private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
-    private static final long BACKLOG_INTERVAL_MILLIS = 1000;
 
     private final RoomReplica replica;
     private final RoomLink link;
@@ -30,9 +30,12 @@ final class LinkAdvertiser {
     private Set<Integer> ownPresence = Set.of();
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
-    private int sentBacklogCount;
+    private int sentExpectedLength;
     private long lastBacklogMillis = Scheduler.DISTANT_PAST;
+    /** The log's length at the last announcement on any connection, and by how much it had then grown. */
     private int announcedLength;
+
+    private int announcedGrowth;
     private boolean announcedAllTips;
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
@@ -58,8 +61,8 @@ final class LinkAdvertiser {
     /** Sends changed presence, backlog and tips, and returns when to call again. */
     long sendReports(Connection connection, long now) {
         // A removed peer that kept its last report would not look for a member that can show it the removal.
-        Set<Integer> presence = replica.isMember(peer.getName()) ? ownPresence : Set.of();
-        if (link.isEager() && !presence.equals(sentPresence)) {
+        Set<Integer> presence = link.isEager() && replica.isMember(peer.getName()) ? ownPresence : Set.of();
+        if (!presence.equals(sentPresence)) {
             sentPresence = presence;
             connection.sendMessage(new Presence(
                     roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
@@ -68,16 +71,19 @@ final class LinkAdvertiser {
     }
 
     private long reportBacklog(Connection connection, long now) {
-        int count = link.isEager() && replica.isMember(peer.getName()) ? replica.getBacklogCount(link) : 0;
-        if (count == sentBacklogCount) {
+        boolean expectsGap = link.isEager() && replica.isMember(peer.getName()) && replica.isGapReported(link);
+        int expectedLength = expectsGap ? replica.getRoom().getLength() + replica.getPendingEventCount(link) : 0;
+        if (expectedLength == sentExpectedLength) {
             return Scheduler.NEVER;
         }
-        long dueMillis = lastBacklogMillis + BACKLOG_INTERVAL_MILLIS + 8L * peer.getRoundTripMillis();
-        if (now < dueMillis && sentBacklogCount > 0) {
+        long dueMillis = lastBacklogMillis + 2 * peer.getPeriodMillis();
+        if (now < dueMillis
+                && expectedLength - sentExpectedLength < Announce.LARGE_GAP_EVENT_COUNT
+                && sentExpectedLength > 0) {
             return dueMillis;
         }
-        connection.sendMessage(new Backlog(roomId, count));
-        sentBacklogCount = count;
+        connection.sendMessage(new Backlog(roomId, expectedLength));
+        sentExpectedLength = expectedLength;
         lastBacklogMillis = now;
         return Scheduler.NEVER;
     }
@@ -85,7 +91,7 @@ final class LinkAdvertiser {
     /** A tree's own links must reveal a withheld event soon, even on a link that an attacker fills. */
     private long getCongestionDelayMillis(Connection current) {
         long delay = CONGESTED_ANNOUNCE_FACTOR * current.getCongestionMillis();
-        return link.getMode() == LinkMode.NONE || replica.getBacklogCount(null) > 0
+        return link.getMode() == LinkMode.NONE || replica.isGapReported(null)
                 ? delay
                 : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS);
     }
@@ -96,7 +102,13 @@ final class LinkAdvertiser {
         if ((!changed && announcedAllTips) || !replica.isMember(peer.getName())) {
             return Scheduler.NEVER;
         }
+        int growth = room.getLength() - announcedLength;
+        boolean largeGrowth = growth >= Announce.LARGE_GAP_EVENT_COUNT && link.getMode() != LinkMode.NONE;
         long interval = replica.getDissemination().getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
+        if (largeGrowth && growth >= 2 * announcedGrowth && peer.isShared() && !link.isSending()) {
+            // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
+            interval = 0;
+        }
         long dueMillis = lastAnnounceMillis + interval;
         if (link.getMode() == LinkMode.NONE && !peer.hasShortRoundTrip() && replica.isJoined()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
@@ -119,7 +131,8 @@ final class LinkAdvertiser {
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
         }
-        current.sendMessage(new Announce(roomId, tips));
+        current.sendMessage(new Announce(roomId, tips, largeGrowth ? FetchTarget.listChainLengths(room) : List.of()));
+        announcedGrowth = growth;
         announcedLength = room.getLength();
         lastAnnounceMillis = now;
         return announcedAllTips ? Scheduler.NEVER : now + interval;
@@ -129,8 +142,8 @@ final class LinkAdvertiser {
     void reset() {
         sentMode = LinkMode.NONE;
         sentPresence = Set.of();
-        sentBacklogCount = 0;
-        announcedLength = 0;
+        sentExpectedLength = 0;
+        announcedGrowth = 0;
         announcedAllTips = false;
         lastAnnounceMillis = Scheduler.DISTANT_PAST;
     }

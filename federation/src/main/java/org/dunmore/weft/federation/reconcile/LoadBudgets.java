@@ -10,14 +10,14 @@ final class LoadBudgets {
     /** Without budget, a lazy link announces at this multiple of its interval. */
     static final int SLOW_ANNOUNCE_FACTOR = 3;
 
-    private static final long GRAFT_DELAY_MILLIS = 5000;
+    private static final long FETCH_DELAY_MILLIS = 5000;
 
-    /** Longer than a graft lasts, so that grafts that expire together are not all repeated. */
+    /** Longer than a fetch lasts, so that fetches that expire together are not all repeated. */
     private static final long MAX_DEBT_MILLIS = 60_000;
 
     private final TokenBucket announcements = new TokenBucket(10, 30);
 
-    /** A stream is overtaken when a graft went around a relay that was only slow. One that withholds causes none. */
+    /** A stream is overtaken when a fetch went around a relay that was only slow. One that withholds causes none. */
     private final TokenBucket overtakenStreams = new TokenBucket(1 / 30.0, 3);
 
     boolean tryAcquireAnnouncement(long now) {
@@ -31,7 +31,7 @@ final class LoadBudgets {
     }
 
     /** Returns how much longer announced tips may stay missing. */
-    long getGraftDelayMillis(long now) {
-        return overtakenStreams.getAvailableMillis(now) > now ? GRAFT_DELAY_MILLIS : 0;
+    long getFetchDelayMillis(long now) {
+        return overtakenStreams.getAvailableMillis(now) > now ? FETCH_DELAY_MILLIS : 0;
     }
 }

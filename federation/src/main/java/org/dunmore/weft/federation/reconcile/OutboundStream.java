@@ -30,6 +30,9 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Larger events end a pack early: the receiver's neighbors see no progress until the whole pack has arrived. */
     static final int MAX_MEAN_CONTENT_BYTES = 192;
 
+    /** While another room's pack is in chunks, a stream with more events than this waits and holds no pack in memory. */
+    private static final int MAX_INTERLEAVED_EVENT_COUNT = 64;
+
     private static final int MAX_SKIPPED_ROWS = 512;
     private static final int BUILT_EVENT_COST = 2;
     private static final int CHUNK_COST = 30;
@@ -48,6 +51,10 @@ final class OutboundStream implements Connection.StreamWorker {
     private final Connection connection;
     private final Subscribe request;
     private final PeerHoldings holdings;
+    private final long startMillis;
+    /** The log's length at the request. A client may have had these events confirmed before they became sendable. */
+    private final int requestedLength;
+
     private @Nullable ResumePoint resumePoint;
 
     /** Set while the peer is removed from the room: it may read only the removal and that event's past. */
@@ -68,13 +75,20 @@ final class OutboundStream implements Connection.StreamWorker {
     private boolean closed;
 
     OutboundStream(
-            RoomReplica replica, RoomLink link, Connection connection, Subscribe request, PeerHoldings holdings) {
+            RoomReplica replica,
+            RoomLink link,
+            Connection connection,
+            Subscribe request,
+            PeerHoldings holdings,
+            long startMillis) {
+        this.startMillis = startMillis;
         this.replica = replica;
         this.room = replica.getRoom();
         this.link = link;
         this.connection = connection;
         this.request = request;
         this.holdings = holdings;
+        requestedLength = room.getLength();
         resumePoint = request.resumePoint();
         creditBytes = request.creditBytes();
         targetCount = connection.getPeer().hasShortRoundTrip() ? MAX_TARGET_COUNT : MIN_TARGET_COUNT;
@@ -97,6 +111,10 @@ final class OutboundStream implements Connection.StreamWorker {
         }
     }
 
+    long getStartMillis() {
+        return startMillis;
+    }
+
     void scheduleWork() {
         if (hasWork()) {
             connection.scheduleOutbound(this);
@@ -111,6 +129,7 @@ final class OutboundStream implements Connection.StreamWorker {
     @Override
     public boolean hasWork() {
         return !closed
+                && replica.getNow() >= startMillis
                 && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
                 && replica.getRights().isCurrentFor(connection.getPeer().getName());
     }
@@ -128,7 +147,10 @@ final class OutboundStream implements Connection.StreamWorker {
                 return cost;
             }
         }
-        if (pendingPack == null && cursor < getLimit() && creditBytes > 0) {
+        if (pendingPack == null
+                && cursor < getLimit()
+                && creditBytes > 0
+                && (getLimit() - cursor <= MAX_INTERLEAVED_EVENT_COUNT || !connection.isChunking())) {
             cost += preparePack();
         }
         if (pendingPack != null) {
@@ -153,7 +175,8 @@ final class OutboundStream implements Connection.StreamWorker {
 
     /** A following stream without rights stays silent: the join that grants them may be on its way. */
     private boolean isStatusDue() {
-        return !caughtUp && (canServe() || !request.follow());
+        return !caughtUp
+                && (request.follow() ? canServe() : replica.getSendLimit().getSendableLength() >= requestedLength);
     }
 
     private int getLimit() {
@@ -241,10 +264,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 pendingPack = PackCodec.recompress(pendingPack);
             }
             startPack(pendingPack, held, limit);
-        }
-        if (link.getBudget().recordServed(replica.getNow(), eventCount, room.getLength())) {
-            int byteCount = pendingPack == null ? 0 : pendingPack.length;
-            connection.chargeOverhead(cost + byteCount / Connection.SENT_BYTES_PER_COST, "repeated history");
+            link.servingGuard.recordPack(eventCount, pendingPack.length - pendingOffset, replica.getNow());
         }
         return cost;
     }

@@ -94,7 +94,7 @@ public final class Replicator {
 
     /** Returns when part of a large gap last arrived in any room. */
     public long getLastBulkMillis() {
-        return streams.getTransfer().getLastHoldOffMillis();
+        return streams.lastGapPackMillis;
     }
 
     public void publishAppended() {

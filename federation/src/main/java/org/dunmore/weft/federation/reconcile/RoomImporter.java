@@ -86,8 +86,7 @@ final class RoomImporter {
         int startPosition = room.getLength();
         LogRange range = replica.getSendLimit().commitImport(packImport);
         int eventCount = PackCodec.readEventCount(bytes);
-        link.recordImport(range, eventCount, packImport);
-        replica.getProgress().recordImport(bytes.length, link.getBudget().wasLastPackUseful());
+        link.recordImport(range, eventCount, bytes.length, packImport);
 
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);

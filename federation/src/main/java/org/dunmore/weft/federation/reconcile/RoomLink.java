@@ -7,7 +7,9 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.RequestLimit;
 import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.admission.ServingGuard;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -39,7 +41,7 @@ public final class RoomLink {
 
     final AnnouncedTips announcedTips;
     final RemovalNotice removalNotice;
-    final SmallGapCheck smallGapCheck;
+    final ServingGuard servingGuard = new ServingGuard();
 
     private final RoomReplica replica;
     private final RoomId roomId;
@@ -48,6 +50,8 @@ public final class RoomLink {
     private final LinkAdvertiser advertiser;
     private final Subscription subscription;
     private final RoomBudget budget = new RoomBudget();
+    private final RequestLimit requests = new RequestLimit();
+    private boolean childAccepted;
     private LinkMode ownMode = LinkMode.NONE;
 
     // The rest belongs to one connection.
@@ -55,7 +59,7 @@ public final class RoomLink {
     private LinkMode peerMode = LinkMode.NONE;
     private @Nullable OutboundStream outbound;
     private Set<Integer> receivedPresence = Set.of();
-    private int reportedBacklogCount;
+    private int reportedLength;
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
 
     RoomLink(RoomReplica replica, Peer peer, double jitter) {
@@ -65,7 +69,7 @@ public final class RoomLink {
         roomId = replica.getRoom().getId();
         announcedTips = new AnnouncedTips(replica.getRoom());
         removalNotice = new RemovalNotice(replica, peer.getName());
-        smallGapCheck = new SmallGapCheck(replica, this);
+
         advertiser = new LinkAdvertiser(replica, this);
         subscription = new Subscription(replica, this);
         connection = peer.getConnection();
@@ -96,8 +100,23 @@ public final class RoomLink {
         return budget.getSuspendedUntil() > replica.getNow();
     }
 
+    /** Returns the higher of the two sides' modes. That of a peer that is not a member counts for nothing. */
     public LinkMode getMode() {
-        return ownMode.compareTo(peerMode) > 0 ? ownMode : peerMode;
+        return peerMode.compareTo(ownMode) > 0 && replica.isMember(peer.getName()) ? peerMode : ownMode;
+    }
+
+    /** Returns whether the peer is this server's parent, or a child that it has accepted. */
+    public boolean isTreeEdge() {
+        return isEager() && (childAccepted || ownMode == LinkMode.EAGER);
+    }
+
+    public void setChildAccepted(boolean accepted) {
+        childAccepted = accepted;
+    }
+
+    /** Returns whether the peer takes this server's events. */
+    public boolean isSending() {
+        return outbound != null;
     }
 
     public boolean isEager() {
@@ -118,10 +137,25 @@ public final class RoomLink {
         advertiser.setPresence(memberHashes);
     }
 
-    /** Returns how many events of a large gap are on their way through this link, as the peer claims. */
-    int getBacklogCount() {
+    /** Returns whether the peer claims that a large gap is on its way through this link. */
+    boolean reportsGap() {
         InboundStream inbound = subscription.getInbound();
-        return inbound == null ? 0 : Math.max(inbound.getLargeBacklogCount(), isEager() ? reportedBacklogCount : 0);
+        return inbound != null && isCredible() && (inbound.isReceivingGap() || (reportedLength > 0 && isTreeEdge()));
+    }
+
+    /** Returns how many events are on their way through this link, as the peer claims. */
+    long getPendingEventCount() {
+        InboundStream inbound = subscription.getInbound();
+        return inbound == null || !isCredible()
+                ? 0
+                : Math.max(
+                        inbound.isProgressing() ? inbound.getPendingEventCount() : 0,
+                        isTreeEdge() ? reportedLength - replica.getRoom().getLength() : 0);
+    }
+
+    /** A server that is joined knows the members, and believes no other peer. */
+    private boolean isCredible() {
+        return replica.isMember(peer.getName()) || !replica.isJoined();
     }
 
     /** Ends the link of an empty room. A peer that counts this server as a member then repeats what it has announced. */
@@ -142,7 +176,7 @@ public final class RoomLink {
         connection = peer.getConnection();
         peerMode = LinkMode.NONE;
         receivedPresence = Set.of();
-        reportedBacklogCount = 0;
+        reportedLength = 0;
         pausedUntilMillis = Scheduler.DISTANT_PAST;
         announcedTips.clear();
         removalNotice.clear();
@@ -173,7 +207,10 @@ public final class RoomLink {
         }
         removalNotice.examineTips(connection);
         wakeOutbound();
-        return Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));
+        long nextMillis = Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));
+        return outbound == null || outbound.getStartMillis() <= now
+                ? nextMillis
+                : Math.min(nextMillis, outbound.getStartMillis());
     }
 
     void wakeOutbound() {
@@ -183,20 +220,25 @@ public final class RoomLink {
     }
 
     /** Records an imported pack whose new events are {@code range}. */
-    void recordImport(LogRange range, int eventCount, PackImport packImport) {
+    void recordImport(LogRange range, int eventCount, int byteCount, PackImport packImport) {
         if (outbound != null) {
             outbound.recordReceived(range, packImport.getDuplicatePositions());
         }
-        subscription.recordImport(eventCount, packImport);
+        subscription.recordImport(eventCount, byteCount, packImport);
     }
 
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection source, RoomMessage message) {
         Room room = replica.getRoom();
         pausedUntilMillis = Scheduler.DISTANT_PAST;
+        if (!requests.admitMessage(message, peer.hasLongRoundTrip(), replica.getNow())) {
+            source.rejectPeer("sent too many requests about room " + roomId);
+            return MESSAGE_COST;
+        }
         switch (message) {
             case Link link -> {
                 peerMode = link.mode();
+                childAccepted = replica.getDissemination().acceptsChild(this);
                 // Subscribes before the peer's own subscription fills the connection, which in slow start would cost
                 // round trips.
                 subscription.updateStream(source, replica.getNow());
@@ -204,8 +246,13 @@ public final class RoomLink {
             case Announce announce -> {
                 announcedTips.recordTips(announce.tips(), replica.getNow());
                 removalNotice.recordTips(announce.tips());
+                if (!announce.chainLengths().isEmpty() && isCredible()) {
+                    subscription.source.setTarget(announce.chainLengths(), replica.getNow());
+                    replica.wakeSoon();
+                    return (long) MESSAGE_COST + room.getChains().getOrigins().size();
+                }
                 if (replica.isJoined() && replica.isMember(peer.getName())) {
-                    // These tips cannot be overdue for a second, and an update visits every link of the room.
+                    // These tips cannot be overdue for a period, and an update visits every link of the room.
                     replica.wakeLater();
                     return MESSAGE_COST;
                 }
@@ -217,7 +264,7 @@ public final class RoomLink {
                 return receivedPresence.size() / 8;
             }
             case Backlog backlog -> {
-                reportedBacklogCount = backlog.expectedLength();
+                reportedLength = backlog.expectedLength();
                 replica.wakeNow();
             }
             case Subscribe subscribe -> {
@@ -237,7 +284,6 @@ public final class RoomLink {
                 return HeadsBuilder.estimateCost(room, heads);
             }
             case Heads heads -> {
-                smallGapCheck.acceptHeads(heads.heads());
                 replica.wakeSoon();
                 return heads.heads().size() + subscription.acceptHeads(heads.heads());
             }
@@ -262,7 +308,14 @@ public final class RoomLink {
             source.sendMessage(new StreamStatus(
                     subscribe.streamId(), holdings.hasDiverged() ? Status.DIVERGED : Status.UNKNOWN_ROOM));
         } else {
-            outbound = new OutboundStream(replica, this, source, subscribe, holdings);
+            long startMillis = servingGuard.recordSubscription(
+                    room.getLength() - holdings.getEvents().countMissing(),
+                    peer.isShared() ? replica.getSites().getOwnSiteSize() : 1,
+                    replica.getNow());
+            outbound = new OutboundStream(replica, this, source, subscribe, holdings, startMillis);
+            if (startMillis > replica.getNow()) {
+                replica.wakeSoon();
+            }
             replica.addSendingLink(this);
             outbound.scheduleWork();
         }

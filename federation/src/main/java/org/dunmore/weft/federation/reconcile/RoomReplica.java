@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -34,8 +36,7 @@ public final class RoomReplica {
     private final ReadRights rights;
     private final RoomImporter importer;
     private final SendLimit sendLimit;
-    private final GapProgress progress;
-    private final GapRepair repair;
+    private final RoomFetcher fetcher;
     private final Dissemination dissemination;
     private final Alarm alarm;
     private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
@@ -60,8 +61,7 @@ public final class RoomReplica {
         rights = new ReadRights(room);
         importer = new RoomImporter(this, context, room);
         sendLimit = new SendLimit(room, scheduler, durableLength, this::handleSynced);
-        progress = new GapProgress(this, replicator.getStreams().getTransfer());
-        repair = new GapRepair(this, scheduler, progress);
+
         packs = new PackStore(
                 context,
                 room,
@@ -69,6 +69,7 @@ public final class RoomReplica {
                 () -> replicator.getPeers().isStorageAvailable() ? sendLimit.getSendableLength() : 0);
         alarm = new Alarm(scheduler, this::updateLinks);
         dissemination = replicator.createDissemination(this);
+        fetcher = new RoomFetcher(dissemination, rights, replicator.getLoadBudgets());
         refreshRights();
         alarm.wakeNow();
     }
@@ -109,7 +110,7 @@ public final class RoomReplica {
 
     /** Returns when part of a large gap last arrived. */
     public long getLastBulkMillis() {
-        return progress.getTransfer().getLastHoldOffMillis();
+        return fetcher.getScheduler().getLastGapPackMillis();
     }
 
     public long getLastBulkMillisOfAnyRoom() {
@@ -124,11 +125,19 @@ public final class RoomReplica {
 
     /** Returns how many events are on their way, as the sources and the tree claim. */
     public int getPendingEventCount() {
-        int count = getBacklogCount(null);
-        for (InboundStream stream : inboundStreams) {
-            count = Math.max(count, stream.getBacklogCount());
-        }
-        return count;
+        return getPendingEventCount(null);
+    }
+
+    /** Returns the streams through which events are on their way. */
+    public List<SourceStatus> getSourceStatuses() {
+        return inboundStreams.stream()
+                .filter(stream -> stream.link.getPendingEventCount() > 0
+                        || stream.link.getSubscription().isFetching())
+                .map(stream -> new SourceStatus(
+                        stream.link.getPeer().getName(),
+                        stream.link.getSubscription().getReason(),
+                        stream.getBytesPerSecond()))
+                .toList();
     }
 
     /** Completes when the pack that is being authorized is stored. */
@@ -136,13 +145,22 @@ public final class RoomReplica {
         return importer.awaitAuthorization();
     }
 
-    /** Returns how many events of a large gap are on their way, other than through {@code excludedLink}. */
-    public int getBacklogCount(@Nullable RoomLink excludedLink) {
-        int count = 0;
+    int getPendingEventCount(@Nullable RoomLink excludedLink) {
+        long count = 0;
         for (InboundStream stream : inboundStreams) {
-            count = stream.link.equals(excludedLink) ? count : Math.max(count, stream.link.getBacklogCount());
+            count = stream.link.equals(excludedLink) ? count : Math.max(count, stream.link.getPendingEventCount());
         }
-        return count;
+        return (int) Math.min(count, Integer.MAX_VALUE - room.getLength());
+    }
+
+    /** Returns whether a link other than {@code excludedLink} claims that a large gap is on its way. */
+    boolean isGapReported(@Nullable RoomLink excludedLink) {
+        for (InboundStream stream : inboundStreams) {
+            if (!stream.link.equals(excludedLink) && stream.link.reportsGap()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public void wakeNow() {
@@ -157,6 +175,10 @@ public final class RoomReplica {
     void wakeSoon() {
         disseminationDueMillis = 0;
         alarm.wakeAfter(COALESCE_MILLIS);
+    }
+
+    String getServerName() {
+        return context.getServerName();
     }
 
     long getNow() {
@@ -179,8 +201,20 @@ public final class RoomReplica {
         return sendLimit;
     }
 
-    GapProgress getProgress() {
-        return progress;
+    RoomFetcher getFetcher() {
+        return fetcher;
+    }
+
+    SiteMap getSites() {
+        return replicator.getPeers().getSites();
+    }
+
+    /** Records a large pack with new events. */
+    void recordGapPack(RoomLink source) {
+        if (isGapReported(null) || hasQueuedPacks()) {
+            fetcher.handleGapPack(source, inboundStreams, getNow());
+            replicator.getStreams().lastGapPackMillis = getNow();
+        }
     }
 
     boolean mayAuthor() {
@@ -257,8 +291,21 @@ public final class RoomReplica {
         return false;
     }
 
-    boolean isReceivingLargeGap() {
-        return hasQueuedPacks() || inboundStreams.stream().anyMatch(stream -> stream.getLargeBacklogCount() > 0);
+    /** Returns whether more of a gap is to come, of which a pack was stored within {@code pauseMillis}. */
+    boolean isStoringGap(long pauseMillis) {
+        return hasQueuedPacks()
+                || (getPendingEventCount() > 0
+                        && (getNow() - getLastBulkMillis() < pauseMillis
+                                || inboundStreams.stream().anyMatch(InboundStream::isReceivingGap)));
+    }
+
+    /** Returns whether a stream from {@code peer} would share its link with one that is delivering a gap. */
+    boolean isFetchingGapFromSiteOf(Peer peer) {
+        return peer.isShared()
+                && getNow() - getLastBulkMillis() < peer.getPeriodMillis()
+                && inboundStreams.stream()
+                        .anyMatch(stream -> stream.isReceivingGap()
+                                && stream.link.getPeer().getSite().equals(peer.getSite()));
     }
 
     void addSendingLink(RoomLink link) {
@@ -308,6 +355,17 @@ public final class RoomReplica {
         return nextMillis;
     }
 
+    /** Rooms that catch up together share the CPU of this server and of its neighbors. */
+    private long getLastBusyMillis(boolean gapReported) {
+        if (gapReported && hasQueuedPacks()) {
+            return getNow();
+        }
+        boolean otherRoomIsAhead = gapReported && replicator.getLastBulkMillis() > getLastBulkMillis();
+        return Math.max(
+                scheduler.getLastStallEndMillis(),
+                otherRoomIsAhead ? replicator.getLastBulkMillis() : Scheduler.DISTANT_PAST);
+    }
+
     private void updateLinks() {
         long now = getNow();
         if (room.getLength() == 0 && replicator.discardIfUnused(this)) {
@@ -320,7 +378,11 @@ public final class RoomReplica {
         if (!fullUpdate) {
             currentLinks.removeIf(RoomLink::isPassive);
         }
-        nextMillis = Math.min(nextMillis, repair.repairGaps(currentLinks, now));
+        boolean gapReported = isGapReported(null);
+        if (fetcher.updateFetches(
+                currentLinks, scheduler.getLastStallEndMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
+            nextMillis = Math.min(nextMillis, now + BUSY_INTERVAL_MILLIS);
+        }
         for (RoomLink link : currentLinks) {
             nextMillis = Math.min(nextMillis, link.updateLink(now));
         }

@@ -1,10 +1,10 @@
 package org.dunmore.weft.federation.reconcile;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collections;
 import java.util.Comparator;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -20,15 +20,30 @@ final class StreamTable {
     /** Beyond this, the stream that buffers the most is restarted. */
     private static final int MAX_BUFFERED_BYTES = 24 << 20;
 
+    /** The chunks of a closed stream are in flight for this many periods, and a slow link then drains a socket's buffer. */
+    private static final int IN_FLIGHT_PERIODS = 2;
+
+    private static final int MAX_LATE_BYTES = 256 << 10;
+
+    /** What this table knows of a connection that has had a stream. */
+    private static final class ConnectionState {
+        boolean reassembling;
+        long lastBulkMillis = Scheduler.DISTANT_PAST;
+        long lastCloseMillis = Scheduler.DISTANT_PAST;
+        int lateBytes;
+    }
+
     /** The one stream whose large pack is decoded and partly hashed. More would overflow the young generation. */
     @Nullable
     InboundStream hashingStream;
 
+    /** When a large pack with new events was last stored in any room. */
+    long lastGapPackMillis = Scheduler.DISTANT_PAST;
+
     private final Scheduler scheduler;
     private final Int2ObjectMap<InboundStream> streams = new Int2ObjectOpenHashMap<>();
-    private final LongSet reassemblingConnections = new LongOpenHashSet();
-    private final Long2LongOpenHashMap lastBulkMillis = new Long2LongOpenHashMap();
-    private final TransferMeter transfer = new TransferMeter();
+    private final Long2ObjectOpenHashMap<ConnectionState> connections = new Long2ObjectOpenHashMap<>();
+
     private int lastStreamId;
     private long bufferedBytes;
 
@@ -41,15 +56,19 @@ final class StreamTable {
         lastStreamId = lastStreamId % Integer.MAX_VALUE + 1;
         InboundStream stream = new InboundStream(lastStreamId, replica, link, connection, this, resumedPrefix);
         streams.put(stream.id, stream);
+        connections.computeIfAbsent(connection.getId(), (long _) -> new ConnectionState());
         return stream;
     }
 
     void removeStream(InboundStream stream) {
         streams.remove(stream.id);
+        ConnectionState state = getState(stream.connection);
+        state.lastCloseMillis = scheduler.getNow();
+        state.lateBytes = 0;
     }
 
     void removeConnection(Connection connection) {
-        lastBulkMillis.remove(connection.getId());
+        connections.remove(connection.getId());
     }
 
     /** Hands a message to its stream, and returns false if it has none, as after a cancellation. */
@@ -60,9 +79,12 @@ final class StreamTable {
             default -> null;
         };
         if (message instanceof PackChunk chunk && chunk.packLength() > PackChunk.MAX_BYTES) {
-            lastBulkMillis.put(connection.getId(), scheduler.getNow());
+            getState(connection).lastBulkMillis = scheduler.getNow();
         }
         if (stream == null || !stream.connection.equals(connection)) {
+            if (message instanceof PackChunk chunk && connection.getPeer().hasLongRoundTrip()) {
+                checkUnrequestedChunk(connection, chunk);
+            }
             return false;
         }
         if (message instanceof PackChunk chunk) {
@@ -81,27 +103,38 @@ final class StreamTable {
 
     /** Returns when the connection last carried part of a large pack or frame, behind which other rooms may have waited. */
     long getLastBulkMillis(Connection connection) {
-        return Math.max(
-                connection.getLastPartialFrameMillis(),
-                lastBulkMillis.getOrDefault(connection.getId(), Scheduler.DISTANT_PAST));
-    }
-
-    /** Returns the meter of all rooms together. */
-    TransferMeter getTransfer() {
-        return transfer;
+        return Math.max(connection.getLastPartialFrameMillis(), getState(connection).lastBulkMillis);
     }
 
     void startReassembly(InboundStream stream) {
-        if (!reassemblingConnections.add(stream.connection.getId())) {
+        if (getState(stream.connection).reassembling) {
             throw new MalformedDataException("chunks of two packs are interleaved");
         }
+        getState(stream.connection).reassembling = true;
     }
 
     void endReassembly(InboundStream stream) {
-        reassemblingConnections.remove(stream.connection.getId());
+        getState(stream.connection).reassembling = false;
     }
 
     void addBufferedBytes(int bytes) {
         bufferedBytes += bytes;
+    }
+
+    /** Only closing the connection stops a peer that fills a shared link with chunks that nobody has asked for. */
+    private void checkUnrequestedChunk(Connection connection, PackChunk chunk) {
+        ConnectionState state = connections.get(connection.getId());
+        if (state != null
+                && scheduler.getNow() - state.lastCloseMillis
+                        > IN_FLIGHT_PERIODS * connection.getPeer().getPeriodMillis()) {
+            state.lateBytes += chunk.bytes().length;
+        }
+        if (state == null || state.lateBytes > MAX_LATE_BYTES) {
+            throw new MalformedDataException("stream " + chunk.streamId() + " is not open");
+        }
+    }
+
+    private ConnectionState getState(Connection connection) {
+        return requireNonNullElseGet(connections.get(connection.getId()), ConnectionState::new);
     }
 }

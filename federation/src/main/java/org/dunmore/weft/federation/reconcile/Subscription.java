@@ -1,7 +1,6 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -12,6 +11,8 @@ import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.fetch.FetchReason;
+import org.dunmore.weft.federation.fetch.FetchSource;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -30,20 +31,14 @@ import org.slf4j.LoggerFactory;
 public final class Subscription {
     private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
-    /** A stream restarts when its duplicates exceed twice its new events by this many: another source is ahead. */
-    private static final int MAX_DUPLICATE_SCORE = 128;
+    // The share of duplicates at which a stream loses. If two streams take turns to be first, the one outside the tree
+    // does.
+    private static final double MAX_FETCH_DUPLICATE_SHARE = 1 / 3.0;
+    private static final double MAX_TREE_DUPLICATE_SHARE = 2 / 3.0;
 
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
 
-    /** How long a stream that another overtook stays closed while a large gap arrives. */
-    private static final long MAX_YIELD_MILLIS = 30_000;
-
-    private static final long GRAFT_IDLE_MILLIS = 10_000;
-
-    /** How long a stream that repaired a gap may go on carrying new events. */
-    private static final long MAX_GRAFT_MILLIS = 30_000;
-
-    long lastGraftMillis = Scheduler.DISTANT_PAST;
+    final FetchSource source;
 
     private final RoomReplica replica;
     private final RoomLink link;
@@ -55,14 +50,13 @@ public final class Subscription {
     private @Nullable InboundStream inbound;
     private @Nullable Consumer<@Nullable Status> joinCallback;
     private String joiningUser = "";
-    private boolean grafted;
-    private long lastActiveMillis;
-    private long lastOvertakenMillis = Scheduler.DISTANT_PAST;
+    /** Whether the tree's stream stays closed, because another source is ahead of it in the present gap. */
+    private boolean overtaken;
+
     private boolean needsHeads;
     private boolean awaitsHeads;
     private Set<ServerKey> suspectedForkOrigins = Set.of();
     private int unproductiveCount;
-    private int duplicateScore;
 
     Subscription(RoomReplica replica, RoomLink link) {
         this.replica = replica;
@@ -70,11 +64,31 @@ public final class Subscription {
         roomId = replica.getRoom().getId();
         peer = link.getPeer();
         budget = link.getBudget();
+        source = new FetchSource(peer, replica.getRoom());
     }
 
     /** Returns whether this server follows the peer outside the tree, because the tree did not deliver. */
-    public boolean isGrafted() {
-        return grafted;
+    public boolean isFetching() {
+        return source.isActive();
+    }
+
+    boolean isOvertaken() {
+        return overtaken;
+    }
+
+    /** Returns whether a trial has been caught up for a period without a new event. */
+    boolean hasEmptyTrial() {
+        return source.isOnTrial()
+                && inbound != null
+                && !inbound.expectsMore()
+                && replica.getNow() - inbound.getIdleSinceMillis() > peer.getPeriodMillis();
+    }
+
+    FetchReason getReason() {
+        if (joinCallback != null) {
+            return FetchReason.JOIN;
+        }
+        return source.isActive() ? source.getReason() : FetchReason.TREE;
     }
 
     /**
@@ -110,12 +124,13 @@ public final class Subscription {
     }
 
     boolean isIdle() {
-        return inbound == null && !grafted && joinCallback == null;
+        return inbound == null && !source.isActive() && joinCallback == null;
     }
 
     /** Forgets what belonged to the link's former connection. */
     void resetConnection() {
-        grafted = false;
+        source.cancelFetch();
+        overtaken = false;
         awaitsHeads = false;
         restartBackoff.reset();
         if (link.getConnection() == null) {
@@ -127,21 +142,26 @@ public final class Subscription {
         awaitsHeads = false;
     }
 
-    void startGraft(long now) {
-        grafted = true;
-        lastGraftMillis = now;
-        lastActiveMillis = now;
+    /** Returns whether the stream may bring a pack of {@code byteCount}, and ends it if not. */
+    boolean admitPack(int byteCount) {
+        boolean admitted =
+                link.isTreeEdge() || joinCallback != null || !peer.isShared() || source.admitsPack(byteCount);
+        if (!admitted) {
+            restartStream();
+        }
+        return admitted;
     }
 
-    /** Keeps a graft from ending as idle before its overdue tips have led to an exchange of heads. */
-    void extendGraft(long now) {
-        lastActiveMillis = now;
+    /** Closes the stream for as long as another source delivers the present gap. */
+    void yieldStream() {
+
+        overtaken = true;
+        restartStream();
     }
 
-    /** Drops the stream and whatever is in flight. A link that is still eager or grafted subscribes again after a delay. */
+    /** Drops the stream and whatever is in flight. A tree edge subscribes again after a delay. */
     void restartStream() {
-        cancelInbound();
-        grafted = false;
+        endFetch();
         restartBackoff.recordFailure(replica.getNow());
         replica.wakeNow();
     }
@@ -181,60 +201,50 @@ public final class Subscription {
                 roomId,
                 budget.getSuspendedUntil() - replica.getNow(),
                 budget.getEvidence());
-        cancelInbound();
-        grafted = false;
+        endFetch();
         unproductiveCount = 0;
         endJoinFetch(null);
         replica.wakeNow();
     }
 
-    void recordImport(int eventCount, PackImport packImport) {
-        int newCount = packImport.getNewCount();
-        if (newCount > 0) {
-            lastActiveMillis = replica.getNow();
-            unproductiveCount = 0;
-        }
-        budget.recordPack(eventCount, newCount);
-        if (inbound == null) {
+    void recordImport(int eventCount, int byteCount, PackImport packImport) {
+        InboundStream stream = inbound;
+        if (stream == null) {
             return;
         }
-        // Duplicates from before the subscription would come again after a restart, since the heads did not show them.
-        int openedLength = inbound.openedLength;
-        boolean overtaken =
-                packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= openedLength);
-        duplicateScore = Math.max(0, duplicateScore + (overtaken ? eventCount : 0) - 3 * newCount);
-        if (duplicateScore >= MAX_DUPLICATE_SCORE) {
-            handleOvertaken();
+        long now = replica.getNow();
+        int newCount = packImport.getNewCount();
+        unproductiveCount = newCount > 0 ? 0 : unproductiveCount;
+        boolean useful = 2 * newCount >= eventCount;
+        boolean gapPack = byteCount >= InboundStream.MIN_GAP_PACK_BYTES;
+        stream.recordPack(useful);
+        if (useful && gapPack) {
+            replica.recordGapPack(link);
+        }
+        if (source.recordPack(useful, now)) {
+            replica.getFetcher().handleWonTrial(link, replica.getLinks());
+        }
+        // Before CAUGHT_UP, duplicates that the heads did not show, as of old forks, would come again after a restart.
+        boolean avoidable = stream.isCaughtUp()
+                || packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= stream.openedLength);
+        // A tree edge is not closed for live duplicates: the faster source may be hostile, and stop at any time.
+        boolean counted = avoidable && (gapPack || !link.isTreeEdge());
+        stream.duplicates.recordPack(eventCount, counted ? eventCount - newCount : 0);
+        double maxShare = link.isTreeEdge() ? MAX_TREE_DUPLICATE_SHARE : MAX_FETCH_DUPLICATE_SHARE;
+        long windowMillis = peer.hasShortRoundTrip() ? 0 : 2L * peer.getMinRoundTripMillis();
+        if (stream.duplicates.hasLost(maxShare, windowMillis, replica.getRoom().getLength(), now)) {
+            if (source.isActive()) {
+                replica.getFetcher().handleDuplicates(source, now);
+            }
+            yieldStream();
         }
     }
 
-    /**
-     * Duplicates of live events show that the tree delivers, so a graft gives way to it. Otherwise this stream would be
-     * closed when the graft expires, and cause the next graft.
-     */
-    private void handleOvertaken() {
-        duplicateScore = 0;
-        replica.getLoadBudgets().recordOvertakenStream(replica.getNow());
-        Subscription redundant = grafted || replica.getBacklogCount(null) > 0
-                ? this
-                : findLiveGraft().orElse(this);
-        LOG.debug(
-                "Restarting the stream of {} from {}: another source has the same events",
-                roomId,
-                redundant.peer.getName());
-        redundant.lastOvertakenMillis = replica.getNow();
-        redundant.restartStream();
-    }
-
-    private Optional<Subscription> findLiveGraft() {
-        return replica.getLinks().stream()
-                .map(RoomLink::getSubscription)
-                .filter(Subscription::isLiveGraft)
-                .findFirst();
-    }
-
-    private boolean isLiveGraft() {
-        return grafted && !link.isEager() && inbound != null && !inbound.expectsMore();
+    private void endFetch() {
+        cancelInbound();
+        if (source.isActive()) {
+            source.recordLoss(replica.getNow());
+        }
     }
 
     void handleStreamStatus(Status status) {
@@ -270,33 +280,33 @@ public final class Subscription {
 
     /** Opens or closes the stream as the link requires, and returns when to call again. */
     long updateStream(Connection current, long now) {
-        if (grafted && inbound != null && !inbound.expectsMore() && !inbound.hasWork()) {
-            grafted = now - lastActiveMillis < GRAFT_IDLE_MILLIS && now - lastGraftMillis < MAX_GRAFT_MILLIS;
+        if (inbound == null || !inbound.hasWork()) {
+            source.expireFetch(inbound != null && inbound.expectsMore(), now);
         }
         if (link.isSuspended()) {
             return budget.getSuspendedUntil();
         }
-        if (!link.isEager() && !grafted && joinCallback == null) {
+        if (!link.isTreeEdge() && !source.isActive() && joinCallback == null) {
             cancelInbound();
             return Scheduler.NEVER;
         }
         if (inbound != null) {
-            if (inbound.getBacklogCount() > 0) {
+            boolean inTransfer = inbound.getBacklogCount() > 0 || link.reportsGap();
+            if (inTransfer) {
                 current.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
             }
-            boolean opening =
-                    !inbound.isCaughtUp() && !peer.hasShortRoundTrip() && now - inbound.openedMillis < MAX_GRAFT_MILLIS;
-            return grafted || opening || inbound.getBacklogCount() > 0
+            boolean opening = !inbound.isCaughtUp()
+                    && !peer.hasShortRoundTrip()
+                    && now - inbound.openedMillis < 4 * peer.getPeriodMillis();
+            return source.isActive() || opening || inTransfer
                     ? now + RoomReplica.BUSY_INTERVAL_MILLIS
                     : Scheduler.NEVER;
         }
         if (now < restartBackoff.getEndMillis()) {
             return restartBackoff.getEndMillis();
         }
-        if (now - lastOvertakenMillis < MAX_YIELD_MILLIS
-                && !grafted
-                && joinCallback == null
-                && replica.isReceivingLargeGap()) {
+        overtaken = overtaken && replica.isStoringGap(peer.getPeriodMillis());
+        if (!source.isActive() && joinCallback == null && (overtaken || replica.isFetchingGapFromSiteOf(peer))) {
             // The neighbors of a lagging relay all hold what it lacks. A copy from each would make it lag further.
             return now + RoomReplica.BUSY_INTERVAL_MILLIS;
         }
@@ -310,9 +320,10 @@ public final class Subscription {
     }
 
     private void openInbound(Connection current) {
+        LOG.debug("{}: subscribing to {} at {}: {}", replica.getServerName(), roomId, peer.getName(), getReason());
         byte[] prefix = replica.takePartialPack();
         inbound = replica.openStream(link, current, prefix);
-        duplicateScore = 0;
+
         ResumePoint resumePoint = null;
         if (prefix != null) {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
@@ -333,6 +344,14 @@ public final class Subscription {
 
     private void closeInbound() {
         if (inbound != null) {
+            LOG.debug(
+                    "{}: closing the stream of {} from {} after {} ms at {} bytes a second, overtaken={}",
+                    replica.getServerName(),
+                    roomId,
+                    peer.getName(),
+                    replica.getNow() - inbound.openedMillis,
+                    inbound.getBytesPerSecond(),
+                    overtaken);
             replica.closeStream(inbound);
             inbound = null;
         }

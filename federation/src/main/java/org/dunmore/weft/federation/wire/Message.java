@@ -34,8 +34,16 @@ public sealed interface Message {
     /** Asks for an immediate {@link Pong}. */
     record Ping() implements Message {}
 
-    /** Shows that the sender is alive. The only message that needs no response. */
-    record Pong() implements Message {}
+    /**
+     * Shows that the sender is alive. The only message that needs no response.
+     *
+     * @param immediate whether it answers a {@link Ping} without delay, and so measures the round trip
+     */
+    record Pong(boolean immediate) implements Message {
+        public Pong() {
+            this(false);
+        }
+    }
 
     /** The XOR of the hashes of the sender's directory records. A difference is answered by a summary. */
     record DirectoryDigest(long digest) implements Message {}

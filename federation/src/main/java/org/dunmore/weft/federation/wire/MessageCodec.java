@@ -68,7 +68,7 @@ public final class MessageCodec {
                         .writeString(m.siteName());
             case Unknown m -> out.writeByte(m.type());
             case Ping _ -> out.writeByte(1);
-            case Pong _ -> out.writeByte(2);
+            case Pong m -> out.writeByte(2).writeBoolean(m.immediate());
             case DirectoryDigest m -> out.writeByte(3).writeLong(m.digest());
             case DirectorySummary m -> out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
             case DirectoryRecords m -> out.writeByte(5).writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
@@ -147,7 +147,7 @@ public final class MessageCodec {
                                 r -> r.readString(Identifiers.MAX_BYTES, "feature name")),
                         in.readString(Identifiers.MAX_BYTES, "site name"));
             case 1 -> new Ping();
-            case 2 -> new Pong();
+            case 2 -> new Pong(in.readBoolean());
             case 3 -> new DirectoryDigest(in.readLong());
             case 4 ->
                 new DirectorySummary(in.readList(DirectorySummary.MAX_HASHES, "hash count", ByteReader::readLong));

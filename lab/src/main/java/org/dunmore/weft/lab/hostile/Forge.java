@@ -52,6 +52,7 @@ final class Forge implements Attack {
 
     @Override
     public void attackPeer(PeerConnection peer) {
+        peer.provokeSubscription(context);
         int streamId = peer.getStreamId(context.room);
         if (peer.isSubscribed(context.room)
                 && !peer.isChunking()

@@ -70,6 +70,7 @@ final class ForkFlood implements Attack {
 
     @Override
     public void attackPeer(PeerConnection peer) {
+        peer.provokeSubscription(context);
         if (peer.getStreamId(context.room) == 0
                 || (!peer.isSubscribed(context.room) && tickCount % UNSUBSCRIBED_TICKS != 0)) {
             return;

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
@@ -72,6 +73,13 @@ final class PeerConnection {
 
     void sendMessage(Message message) {
         sendFrame(message, MessageCodec.encode(message), false);
+    }
+
+    /** Makes the peer subscribe, which it does not for every member that asks to be its child. */
+    void provokeSubscription(AttackContext context) {
+        if (!isSubscribed(context.room)) {
+            sendMessage(new Offer(context.room.getId(), context.drawEventId()));
+        }
     }
 
     /** Sends a whole pack on the peer's latest stream of {@code room}, unless that would break another pack. */

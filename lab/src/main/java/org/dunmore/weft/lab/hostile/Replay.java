@@ -41,6 +41,7 @@ final class Replay implements Attack {
 
     @Override
     public void attackPeer(PeerConnection peer) {
+        peer.provokeSubscription(context);
         if (peer.isSubscribed(context.room)) {
             peer.sendPack(context.room, pack, CLAIMED_BACKLOG_COUNT);
         }

@@ -33,6 +33,7 @@ class ForgeTest {
         Function<AttackContext, Attack> attackFactory = context -> new Attack() {
             @Override
             public void attackPeer(PeerConnection peer) {
+                peer.provokeSubscription(context);
                 peer.sendPack(context.room, new Forge(context).createPack(kind), 0);
             }
         };

@@ -1,0 +1,34 @@
+package org.dunmore.weft.federation.admission;
+
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.Link;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.dunmore.weft.federation.wire.Message.Subscribe;
+import org.dunmore.weft.federation.wire.Message.UnknownRoom;
+
+/**
+ * The rate at which one peer may send requests about one room. An honest peer changes a link or restarts a stream a few
+ * times a second at most, and less often over a long round trip, where a flood to each server of a site fills its link.
+ */
+public final class RequestLimit {
+    private static final int REQUESTS_PER_SECOND = 16;
+    private static final int REQUEST_BURST = 512;
+    private static final int LONG_ROUND_TRIP_WEIGHT = 8;
+    private static final int TIPS_PER_REQUEST = 16;
+
+    private final TokenBucket tokens = new TokenBucket(REQUESTS_PER_SECOND, REQUEST_BURST);
+
+    /** Counts {@code message}, and returns false if the peer has exceeded the limit. */
+    public boolean admitMessage(RoomMessage message, boolean longRoundTrip, long now) {
+        int requestCount = switch (message) {
+            case Subscribe _, HeadsRequest _, Link _, UnknownRoom _ -> 1;
+            case Offer _ when longRoundTrip -> 1;
+            case Announce announce when longRoundTrip -> 1 + announce.tips().size() / TIPS_PER_REQUEST;
+            default -> 0;
+        };
+        tokens.spendTokens(now, requestCount * (longRoundTrip ? LONG_ROUND_TRIP_WEIGHT : 1));
+        return requestCount == 0 || tokens.getAvailableMillis(now) <= now;
+    }
+}

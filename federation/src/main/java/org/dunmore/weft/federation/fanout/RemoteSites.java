@@ -1,0 +1,43 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.peer.Peer;
+
+/** Groups the members that this server reaches over a shared link by their site. */
+final class RemoteSites {
+    /** A member that has not named its site counts as part of a site whose round trip differs by at most this share. */
+    private static final double ROUND_TRIP_TOLERANCE = 0.03;
+
+    private RemoteSites() {}
+
+    /** Returns the members of each other site, in the order of {@code rankedMembers}. */
+    static List<List<Peer>> groupMembers(List<Peer> rankedMembers) {
+        List<List<Peer>> sites = new ArrayList<>();
+        Map<String, List<Peer>> sitesByName = new HashMap<>();
+        for (Peer member : rankedMembers) {
+            if (!member.isShared()) {
+                continue;
+            }
+            String name = member.getSite();
+            List<Peer> site = name.isEmpty()
+                    ? sites.stream()
+                            .filter(other -> hasSimilarRoundTrip(member, other.getFirst()))
+                            .findFirst()
+                            .orElseGet(ArrayList::new)
+                    : sitesByName.computeIfAbsent(name, _ -> new ArrayList<>());
+            if (site.isEmpty()) {
+                sites.add(site);
+            }
+            site.add(member);
+        }
+        return sites;
+    }
+
+    private static boolean hasSimilarRoundTrip(Peer peer, Peer other) {
+        return Math.abs(peer.getMinRoundTripMillis() - other.getMinRoundTripMillis())
+                <= 2 + ROUND_TRIP_TOLERANCE * peer.getMinRoundTripMillis();
+    }
+}

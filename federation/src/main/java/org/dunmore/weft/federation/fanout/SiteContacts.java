@@ -1,0 +1,70 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.Announce;
+
+/**
+ * Gives the top members of a site lazy links to those of every other site while a room may have a large gap. The
+ * fetch scheduler can then choose among all links, whatever the tree's ranks, and go around a hostile end of one.
+ */
+final class SiteContacts {
+    /** With more sites than this, they are single camps whose paths share one uplink. */
+    static final int MAX_SITE_COUNT = 11;
+    /** How long a link stays lazy after the last sign of a gap. */
+    private static final long LEASE_MILLIS = 15_000;
+
+    private static final class Contact {
+        int lengthWhenConnected;
+        long leaseEndMillis = Scheduler.DISTANT_PAST;
+    }
+
+    private final Dialer dialer;
+    private Map<Peer, Contact> contacts = Map.of();
+
+    SiteContacts(Dialer dialer) {
+        this.dialer = dialer;
+    }
+
+    boolean isLinked(Peer peer, long now) {
+        Contact contact = contacts.get(peer);
+        return contact != null && now < contact.leaseEndMillis;
+    }
+
+    /**
+     * Dials the contacts that have missed a large part of this server's log, and all if {@code pendingCount} shows a
+     * large gap. Returns whether any is linked.
+     */
+    boolean updateContacts(List<List<Peer>> sites, int siteRank, int roomLength, int pendingCount, long now) {
+        Map<Peer, Contact> formerContacts = contacts;
+        contacts = new HashMap<>();
+        if (sites.size() > MAX_SITE_COUNT) {
+            return false;
+        }
+        boolean anyLinked = false;
+        for (List<Peer> site : sites) {
+            // The first member of a site takes the first two of each other site, and the next ones take their equals.
+            int endIndex = Math.min(site.size(), Math.max(2, siteRank + 1));
+            for (Peer peer : site.subList(Math.min(siteRank, endIndex), endIndex)) {
+                Contact contact = formerContacts.get(peer);
+                if (contact == null || peer.isConnected()) {
+                    contact = contact == null ? new Contact() : contact;
+                    contact.lengthWhenConnected = roomLength;
+                }
+                contacts.put(peer, contact);
+                if (Math.max(pendingCount, roomLength - contact.lengthWhenConnected)
+                        >= Announce.LARGE_GAP_EVENT_COUNT) {
+                    contact.leaseEndMillis = now + LEASE_MILLIS;
+                    dialer.renewDemand(peer, Dialer.Demand.CONNECT);
+                    dialer.renewDemand(peer, Dialer.Demand.FAST_PROBE);
+                }
+                anyLinked |= now < contact.leaseEndMillis;
+            }
+        }
+        return anyLinked;
+    }
+}

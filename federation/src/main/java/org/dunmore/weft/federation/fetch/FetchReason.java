@@ -1,0 +1,17 @@
+package org.dunmore.weft.federation.fetch;
+
+/** Why a server takes a room's events from a peer. */
+public enum FetchReason {
+    /** The peer is this server's parent or child in the room's tree. */
+    TREE,
+    /** A local user is about to join. */
+    JOIN,
+    /** The peer is not a member and has offered an event. */
+    OFFER,
+    /** The peer announced events, and no other source is delivering them. */
+    STALLED_SOURCE,
+    /** The present source would take too long to deliver the peer's events. */
+    SLOW_SOURCE,
+    /** The link to the peer's site is unused, and may be wider than the present one. */
+    UNUSED_LINK
+}

@@ -1,0 +1,187 @@
+package org.dunmore.weft.federation.fetch;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a room takes events from a peer outside its tree (docs/dissemination.md#the-fetch-scheduler). Its waits
+ * are multiples of the period of the path to that peer, {@link Peer#getPeriodMillis}.
+ */
+public final class FetchScheduler {
+    /** A source is slow if it needs more periods than this. A lost trial takes the link for about one. */
+    private static final int SLOW_PERIODS = 14;
+    /** No evidence of progress delays a trial for longer, which leaves 20 s of P4's 60 s for the transfer. */
+    private static final long MAX_WAIT_MILLIS = 40_000;
+    /** A gap of this size takes 7 s on 1 Mbit/s, so other links are tried before its goodput is known. */
+    private static final int IMMEDIATE_TRIAL_EVENT_COUNT = 16_384;
+    /** A relay that is short of CPU pauses for this long between two packs. */
+    private static final long RELAY_PAUSE_MILLIS = 3000;
+
+    private static final int SLOW_START_PERIODS = 2;
+    private static final int SATURATED_WAIT_FACTOR = 4;
+
+    /** What links this server to a candidate, in the order in which candidates are tried. */
+    public enum Relation {
+        /** The peer is not a member. */
+        OFFER,
+        /** One of the two has chosen the other as a neighbor. */
+        NEIGHBOR,
+        /** The two are members and happen to be connected. Such pairs are numerous. */
+        CONNECTED
+    }
+
+    /** A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}. */
+    public record Candidate(FetchSource source, Relation relation, long missingSinceMillis) {}
+
+    /**
+     * The state of the room.
+     *
+     * @param lastStallMillis when this process last resumed after a pause
+     * @param lastBusyMillis when this server last lacked the CPU to store what it had received
+     * @param relayDelayMillis how long relays that are slow, and do not withhold, have lately needed
+     * @param gapReported whether a stream or a tree neighbor claims that a large gap is on its way
+     * @param sourceOverdue whether a peer that was delivering a gap has stopped responding
+     * @param siteRank how many reachable members of this server's site rank above it
+     * @param unusedSites the sites whose links this server may try beside its present source
+     */
+    public record RoomState(
+            long lastStallMillis,
+            long lastBusyMillis,
+            long relayDelayMillis,
+            boolean gapReported,
+            boolean sourceOverdue,
+            int siteRank,
+            Set<String> unusedSites) {}
+
+    private final Backoff slowTrials = new Backoff(MAX_WAIT_MILLIS / 2, 16 * MAX_WAIT_MILLIS);
+    private @Nullable FetchSource lastTrial;
+    private long lastGapPackMillis = Scheduler.DISTANT_PAST;
+    private long gapPackIntervalMillis;
+
+    /** Records a large pack with new events. */
+    public void recordGapPack(long now) {
+        long intervalMillis = now - lastGapPackMillis;
+        gapPackIntervalMillis =
+                intervalMillis < MAX_WAIT_MILLIS ? Math.max(intervalMillis, gapPackIntervalMillis / 2) : 0;
+        lastGapPackMillis = now;
+    }
+
+    public long getLastGapPackMillis() {
+        return lastGapPackMillis;
+    }
+
+    /** Starts the trials that are due. */
+    public void startTrials(List<Candidate> candidates, RoomState room, long now) {
+        candidates.sort(Comparator.comparingInt((Candidate candidate) -> candidate.source.getLossCount())
+                .thenComparing(Candidate::relation)
+                .thenComparingInt(candidate -> candidate.source.getPeer().getDistanceClass()));
+        for (Candidate candidate : candidates) {
+            FetchSource source = candidate.source;
+            FetchReason reason = now < source.getBackoffEndMillis() ? null : findReason(candidate, room, now);
+            if (reason == FetchReason.UNUSED_LINK) {
+                room.unusedSites.remove(source.getPeer().getSite());
+                source.startTrial(reason, now);
+            } else if (reason != null && !isBlockedByTrial(source, now)) {
+                source.startTrial(reason, now);
+                lastTrial = source;
+                if (reason == FetchReason.SLOW_SOURCE && source.getPeer().isShared()) {
+                    slowTrials.recordFailure(now);
+                }
+            }
+        }
+    }
+
+    /** One trial runs at a time, but one source's false claim does not delay a source with fewer losses. */
+    private boolean isBlockedByTrial(FetchSource source, long now) {
+        return lastTrial != null
+                && lastTrial.isOnTrial()
+                && lastTrial.getLossCount() <= source.getLossCount()
+                && now - lastTrial.getTrialStartMillis() < source.getPeer().getPeriodMillis();
+    }
+
+    private @Nullable FetchReason findReason(Candidate candidate, RoomState room, long now) {
+        FetchTarget target = candidate.source.measureTarget(now);
+        if (isStalled(candidate, target, room, now)) {
+            return candidate.relation == Relation.OFFER ? FetchReason.OFFER : FetchReason.STALLED_SOURCE;
+        }
+        if (target != null && room.lastBusyMillis < now && isUnusedLinkWorthTrying(candidate, target, room, now)) {
+            return FetchReason.UNUSED_LINK;
+        }
+        return isSlow(candidate, target, room, now) ? FetchReason.SLOW_SOURCE : null;
+    }
+
+    private boolean isStalled(Candidate candidate, @Nullable FetchTarget target, RoomState room, long now) {
+        Peer peer = candidate.source.getPeer();
+        long periodMillis = peer.getPeriodMillis();
+        if (room.sourceOverdue
+                && room.siteRank == 0
+                && target != null
+                && peer.hasLongRoundTrip()
+                && !peer.isOverdue()) {
+            // Slow start keeps the trial cheap until the source responds or times out.
+            return true;
+        }
+        // The servers of a site share its links, so they take turns by rank. Twice as many start in each turn.
+        double turn = (candidate.relation == Relation.CONNECTED ? 3 : 1)
+                + StrictMath.log1p(getRank(peer, room)) / StrictMath.log(2);
+        boolean mayBeLarge = target != null || (room.gapReported && candidate.relation == Relation.CONNECTED);
+        long turnMillis = periodMillis;
+        if (room.gapReported && mayBeLarge) {
+            // A relay passes on only whole packs, and one pack can fill a slow link for long.
+            turnMillis = peer.isShared() && peer.isPathSaturated()
+                    ? MAX_WAIT_MILLIS
+                    : Math.max(periodMillis, 2 * gapPackIntervalMillis);
+        }
+        long waitMillis = (long) (turn * turnMillis)
+                + room.relayDelayMillis
+                + Math.max(
+                        room.gapReported ? periodMillis : 0,
+                        mayBeLarge && peer.hasShortRoundTrip() ? RELAY_PAUSE_MILLIS : 0);
+        long progressMillis =
+                target == null ? lastGapPackMillis : Math.min(lastGapPackMillis, target.getLastProgressMillis());
+        if (candidate.relation != Relation.OFFER) {
+            progressMillis = Math.max(progressMillis, Math.max(candidate.missingSinceMillis, room.lastBusyMillis));
+        }
+        return now - progressMillis >= waitMillis;
+    }
+
+    private static boolean isUnusedLinkWorthTrying(Candidate candidate, FetchTarget target, RoomState room, long now) {
+        Peer peer = candidate.source.getPeer();
+        boolean goodputKnown = now - candidate.missingSinceMillis >= peer.getPeriodMillis();
+        return room.unusedSites.contains(peer.getSite())
+                && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
+                && (goodputKnown
+                        || (target.getMissingCount() >= IMMEDIATE_TRIAL_EVENT_COUNT && peer.hasLongRoundTrip()));
+    }
+
+    /** Only a trial tells a trickling source from a slow link, unless the link shows a queue. */
+    private boolean isSlow(Candidate candidate, @Nullable FetchTarget target, RoomState room, long now) {
+        Peer peer = candidate.source.getPeer();
+        long periodMillis = peer.getPeriodMillis();
+        long missingMillis = now - candidate.missingSinceMillis;
+        long remainingMillis = target == null ? Scheduler.NEVER : target.estimateRemainingMillis(now);
+        if (remainingMillis <= Math.min(MAX_WAIT_MILLIS, SLOW_PERIODS * periodMillis)
+                || (peer.isShared() && now < slowTrials.getEndMillis())) {
+            return false;
+        }
+        long turn = 1L + getRank(peer, room);
+        if (peer.isShared() && peer.isPathSaturated()) {
+            return missingMillis >= SATURATED_WAIT_FACTOR * turn * MAX_WAIT_MILLIS;
+        }
+        long watchMillis =
+                (SLOW_START_PERIODS + turn * turn) * periodMillis + (peer.hasShortRoundTrip() ? RELAY_PAUSE_MILLIS : 0);
+        return missingMillis >= turn * MAX_WAIT_MILLIS
+                || (target != null
+                        && Math.min(missingMillis, now - room.lastStallMillis) >= watchMillis
+                        && now - room.lastBusyMillis >= periodMillis);
+    }
+
+    private static int getRank(Peer peer, RoomState room) {
+        return peer.isShared() ? room.siteRank : 0;
+    }
+}

@@ -1,0 +1,78 @@
+package org.dunmore.weft.federation.fetch;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.RateMeter;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.ChainLength;
+
+/**
+ * The events that a peer claims to hold, and how fast this server stores them from any source. Garbage, duplicates and
+ * events that the peer lacks are no progress.
+ */
+public final class FetchTarget {
+    private final Room room;
+    private final RateMeter goodput;
+    private List<ChainLength> chainLengths;
+    private int measuredLength;
+    private long missingCount;
+    private long lastProgressMillis;
+
+    FetchTarget(Room room, List<ChainLength> chainLengths, long now) {
+        this.room = room;
+        this.chainLengths = chainLengths;
+        goodput = new RateMeter(now);
+        missingCount = countMissingEvents();
+        lastProgressMillis = now;
+    }
+
+    /** Returns the length of each origin's latest chain in {@code room}: about 6 bytes an origin on the wire. */
+    public static List<ChainLength> listChainLengths(Room room) {
+        return room.getChains().getOrigins().stream()
+                .limit(Announce.MAX_CHAIN_LENGTHS)
+                .map(origin -> new ChainLength(
+                        new ByteReader(origin.getCertificate().key().toBytes()).readInt(),
+                        origin.getLatestBranch().getHeadSequence()))
+                .toList();
+    }
+
+    /** Replaces the claim, and keeps the progress that {@link #measureProgress} has counted. */
+    void replaceChainLengths(List<ChainLength> newLengths) {
+        chainLengths = newLengths;
+        missingCount = countMissingEvents();
+    }
+
+    void measureProgress(long windowMillis, long now) {
+        long formerCount = missingCount;
+        if (measuredLength != room.getLength()) {
+            missingCount = countMissingEvents();
+        }
+        if (missingCount < formerCount) {
+            goodput.addCount(formerCount - missingCount, windowMillis, now);
+            lastProgressMillis = now;
+        }
+    }
+
+    long getMissingCount() {
+        return missingCount;
+    }
+
+    long getLastProgressMillis() {
+        return lastProgressMillis;
+    }
+
+    long estimateRemainingMillis(long now) {
+        return missingCount * 1000 / Math.max(1, goodput.getRatePerSecond(now));
+    }
+
+    private long countMissingEvents() {
+        measuredLength = room.getLength();
+        Int2IntOpenHashMap ownLengths = new Int2IntOpenHashMap();
+        listChainLengths(room).forEach(chain -> ownLengths.mergeInt(chain.keyPrefix(), chain.length(), Math::max));
+        return chainLengths.stream()
+                .mapToLong(chain -> Math.max(0, chain.length() - ownLengths.get(chain.keyPrefix())))
+                .sum();
+    }
+}

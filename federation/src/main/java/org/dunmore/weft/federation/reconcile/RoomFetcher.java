@@ -1,0 +1,159 @@
+package org.dunmore.weft.federation.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.dunmore.weft.federation.fetch.FetchReason;
+import org.dunmore.weft.federation.fetch.FetchScheduler;
+import org.dunmore.weft.federation.fetch.FetchScheduler.Candidate;
+import org.dunmore.weft.federation.fetch.FetchScheduler.Relation;
+import org.dunmore.weft.federation.fetch.FetchSource;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the {@link FetchScheduler} the links whose announced events are missing, and applies the outcome of trials. */
+final class RoomFetcher {
+    private static final int IDLE_STREAM_PERIODS = 5;
+
+    private final FetchScheduler scheduler = new FetchScheduler();
+    private final Dissemination tree;
+    private final ReadRights rights;
+    private final LoadBudgets loadBudgets;
+    private @Nullable Peer lastGapSource;
+
+    RoomFetcher(Dissemination tree, ReadRights rights, LoadBudgets loadBudgets) {
+        this.tree = tree;
+        this.rights = rights;
+        this.loadBudgets = loadBudgets;
+    }
+
+    FetchScheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Starts the trials that are due, and returns whether any announced event is still missing. */
+    boolean updateFetches(
+            Collection<RoomLink> links, long lastStallMillis, long lastBusyMillis, boolean gapReported, long now) {
+        List<Candidate> candidates = new ArrayList<>();
+        boolean anyMissing = false;
+        for (RoomLink link : links) {
+            Connection connection = link.getConnection();
+            long missingSinceMillis =
+                    connection == null ? Scheduler.NEVER : findMissingSinceMillis(link, connection, now);
+            if (missingSinceMillis == Scheduler.NEVER || link.isSuspended()) {
+                continue;
+            }
+            anyMissing = true;
+            Subscription subscription = link.getSubscription();
+            if (subscription.getInbound() != null) {
+                checkOwnStream(link, missingSinceMillis, now);
+            } else if (!subscription.isFetching()) {
+                if (gapReported && link.getPeer().isShared()) {
+                    requireNonNull(connection).measureQueueDelay();
+                }
+                candidates.add(new Candidate(subscription.source, getRelation(link), missingSinceMillis));
+            }
+        }
+        if (!candidates.isEmpty()) {
+            scheduler.startTrials(
+                    candidates,
+                    new FetchScheduler.RoomState(
+                            lastStallMillis,
+                            lastBusyMillis,
+                            loadBudgets.getFetchDelayMillis(now),
+                            gapReported,
+                            lastGapSource != null && lastGapSource.isOverdue(),
+                            tree.getSiteRank(),
+                            findUnusedSites(links)),
+                    now);
+        }
+        return anyMissing;
+    }
+
+    /** Records a large pack with new events, and ends the trials that assumed that {@code source} had stalled. */
+    void handleGapPack(RoomLink source, Collection<InboundStream> streams, long now) {
+        scheduler.recordGapPack(now);
+        lastGapSource = source.getPeer();
+        for (InboundStream stream : List.copyOf(streams)) {
+            FetchSource other = stream.link.getSubscription().source;
+            if (!stream.link.equals(source)
+                    && stream.link.getPeer().isShared()
+                    && other.isOnTrial()
+                    && other.getReason() == FetchReason.STALLED_SOURCE
+                    && other.hasProgressed(now)) {
+                stream.link.getSubscription().yieldStream();
+            }
+        }
+    }
+
+    /** Ends the streams that claim a gap and have let {@code winner} deliver it, and reports the tree's failure. */
+    void handleWonTrial(RoomLink winner, Collection<RoomLink> links) {
+        FetchReason reason = winner.getSubscription().source.getReason();
+        if (reason != FetchReason.STALLED_SOURCE && reason != FetchReason.SLOW_SOURCE) {
+            return;
+        }
+        tree.recordLateTree(winner.getPeer());
+        for (RoomLink link : links) {
+            InboundStream stream = link.getSubscription().getInbound();
+            if (stream != null
+                    && stream.isReceivingGap()
+                    && !link.equals(winner)
+                    && winner.reportsGap()
+                    && link.getPeer().isShared()
+                    && link.getPeer().getSite().equals(winner.getPeer().getSite())) {
+                link.getSubscription().yieldStream();
+            }
+        }
+    }
+
+    void handleDuplicates(FetchSource source, long now) {
+        if (source.getLossCount() == 0 && source.getReason() == FetchReason.STALLED_SOURCE) {
+            loadBudgets.recordOvertakenStream(now);
+        }
+    }
+
+    private long findMissingSinceMillis(RoomLink link, Connection connection, long now) {
+        long lookupDelayMillis =
+                getRelation(link) == Relation.OFFER ? 0 : link.getPeer().getPeriodMillis();
+        return link.announcedTips.getMissingSinceMillis(now, lookupDelayMillis, connection);
+    }
+
+    private Relation getRelation(RoomLink link) {
+        if (!rights.isJoined(link.getPeer().getName())) {
+            return Relation.OFFER;
+        }
+        return link.getMode() == LinkMode.NONE ? Relation.CONNECTED : Relation.NEIGHBOR;
+    }
+
+    private Set<String> findUnusedSites(Collection<RoomLink> links) {
+        Set<String> sites = new HashSet<>();
+        if (tree.comparesLinks()) {
+            links.stream().map(RoomLink::getPeer).filter(Peer::isShared).forEach(peer -> sites.add(peer.getSite()));
+            links.stream()
+                    .filter(link -> !link.getSubscription().isIdle()
+                            || (link.isTreeEdge() && !link.getSubscription().isOvertaken()))
+                    .forEach(link -> sites.remove(link.getPeer().getSite()));
+        }
+        return sites;
+    }
+
+    /** A stream that is idle although its own peer has announced more has been misled by a fork, or withholds. */
+    private static void checkOwnStream(RoomLink link, long missingSinceMillis, long now) {
+        Subscription subscription = link.getSubscription();
+        if (now - Math.max(missingSinceMillis, subscription.getIdleSinceMillis())
+                        > IDLE_STREAM_PERIODS * link.getPeer().getPeriodMillis()
+                || subscription.hasEmptyTrial()) {
+            subscription.resynchronizeStream("announced events that it did not deliver");
+            if (link.isSuspended()) {
+                link.announcedTips.clear();
+            }
+        }
+    }
+}
