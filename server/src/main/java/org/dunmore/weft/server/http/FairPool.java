@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a limited resource, such as bytes of buffers, among clients. One client may take all that is unused.
  *
- * <p>A full pool evicts from the client that holds the most. It refuses the requesting client only if no other holds
- * more, so that equal clients do not abort each other's transfers in turn. An address may stand for many people behind
- * a NAT or a reverse proxy, so it loses its own oldest large lease instead of being refused.
+ * <p>A full pool evicts from the client that holds the most. It refuses the requesting user unless another client holds
+ * an eighth more, so that similar users do not abort each other's transfers in turn. An address may stand for many
+ * people behind a NAT or a reverse proxy, so it loses its own oldest large lease instead of being refused.
  */
 final class FairPool {
     private final long capacity;
@@ -84,10 +86,11 @@ final class FairPool {
         /** Returns this lease if its request is to be refused. */
         private Lease selectVictim() {
             Holder largest = Collections.max(holdersByClientId.values(), Comparator.comparingLong(each -> each.amount));
-            if (holder == null || largest.amount > holder.amount) {
+            Holder own = requireNonNull(holder);
+            if (largest.amount > own.amount + own.amount / 8) {
                 return largest.getOldestLargeLease();
             }
-            return ClientIds.isUser(clientId) ? this : holder.getOldestLargeLease();
+            return ClientIds.isUser(clientId) ? this : own.getOldestLargeLease();
         }
 
         private void recordAmount(long newAmount) {

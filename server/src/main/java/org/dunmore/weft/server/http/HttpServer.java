@@ -1,8 +1,10 @@
 package org.dunmore.weft.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -26,8 +28,11 @@ public final class HttpServer {
 
     private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
 
-    /** With many waiting clients, requests get about as much of one iteration of the loop as a heal does. */
-    private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+    /** A request on a new connection waits for about five turns, one in each iteration of the loop that it needs. */
+    private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
+    /** One read beyond a connection's allowance happens outside its client's share of time, so reads are small. */
+    private static final RecvByteBufAllocator READ_ALLOCATOR = new AdaptiveRecvByteBufAllocator(64, 2 << 10, 16 << 10);
 
     final Router router;
     final CommitGate commitGate;
@@ -85,6 +90,7 @@ public final class HttpServer {
             return;
         }
 
+        channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         channel.pipeline().addLast(connection.throttle);
         if (tls != null) {
             channel.pipeline().addLast(connection.createTlsHandler(tls));

@@ -2,12 +2,10 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.http.MatrixException;
@@ -20,10 +18,10 @@ record EventFilter(
         int limit,
         @Nullable TypePatterns types,
         TypePatterns notTypes,
-        @Nullable Set<String> senders,
-        Set<String> notSenders,
-        @Nullable Set<String> rooms,
-        Set<String> notRooms,
+        @Nullable PackedStrings senders,
+        PackedStrings notSenders,
+        @Nullable PackedStrings rooms,
+        PackedStrings notRooms,
         @Nullable Boolean containsUrl,
         boolean lazyLoadMembers) {
     static final int DEFAULT_LIMIT = 10;
@@ -31,12 +29,9 @@ record EventFilter(
 
     private static final int MAX_LIST_LENGTH = 256;
 
-    /** The heap that a string in a collection takes besides its characters. */
-    private static final int STRING_OVERHEAD_BYTES = 56;
-
     /** Shared, because every waiting sync request holds six filters. */
-    static final EventFilter ALL =
-            new EventFilter(DEFAULT_LIMIT, null, TypePatterns.NONE, null, Set.of(), null, Set.of(), null, false);
+    static final EventFilter ALL = new EventFilter(
+            DEFAULT_LIMIT, null, TypePatterns.NONE, null, PackedStrings.EMPTY, null, PackedStrings.EMPTY, null, false);
 
     static EventFilter fromJson(JsonNode filter) {
         if (filter.isEmpty()) {
@@ -48,17 +43,19 @@ record EventFilter(
                 "limit",
                 value -> value.isIntegralNumber() && value.bigIntegerValue().signum() >= 0,
                 "a non-negative integer");
-        Set<String> types = findStrings(filter, "types", "");
+        List<String> types = findStrings(filter, "types", "");
+        List<String> senders = findStrings(filter, "senders", "@");
+        List<String> rooms = findStrings(filter, "rooms", "!");
         var _ = getFlag(filter, "include_redundant_members");
         var _ = getFlag(filter, "unread_thread_notifications");
         return new EventFilter(
                 limit.isNumber() ? Math.min(limit.intValue(MAX_LIMIT), MAX_LIMIT) : DEFAULT_LIMIT,
                 types == null ? null : TypePatterns.compilePatterns("types", types),
                 TypePatterns.compilePatterns("not_types", getStrings(filter, "not_types", "")),
-                findStrings(filter, "senders", "@"),
-                getStrings(filter, "not_senders", "@"),
-                findStrings(filter, "rooms", "!"),
-                getStrings(filter, "not_rooms", "!"),
+                senders == null ? null : new PackedStrings(senders),
+                new PackedStrings(getStrings(filter, "not_senders", "@")),
+                rooms == null ? null : new PackedStrings(rooms),
+                new PackedStrings(getStrings(filter, "not_rooms", "!")),
                 containsUrl.isBoolean() ? containsUrl.booleanValue() : null,
                 getFlag(filter, "lazy_load_members"));
     }
@@ -101,18 +98,10 @@ record EventFilter(
     int estimateRetainedBytes() {
         return (types == null ? 0 : types.estimateRetainedBytes())
                 + notTypes.estimateRetainedBytes()
-                + estimateBytes(senders)
-                + estimateBytes(notSenders)
-                + estimateBytes(rooms)
-                + estimateBytes(notRooms);
-    }
-
-    static int estimateBytes(@Nullable Collection<String> strings) {
-        return strings == null
-                ? 0
-                : strings.stream()
-                        .mapToInt(string -> STRING_OVERHEAD_BYTES + Character.BYTES * string.length())
-                        .sum();
+                + (senders == null ? 0 : senders.estimateRetainedBytes())
+                + notSenders.estimateRetainedBytes()
+                + (rooms == null ? 0 : rooms.estimateRetainedBytes())
+                + notRooms.estimateRetainedBytes();
     }
 
     boolean acceptsRoom(RoomId roomId) {
@@ -147,16 +136,16 @@ record EventFilter(
         return (types == null || types.matchesType(type)) && !notTypes.matchesType(type);
     }
 
-    private static boolean isAllowed(String value, @Nullable Set<String> included, Set<String> excluded) {
+    private static boolean isAllowed(String value, @Nullable PackedStrings included, PackedStrings excluded) {
         return (included == null || included.contains(value)) && !excluded.contains(value);
     }
 
-    private static Set<String> getStrings(JsonNode filter, String name, String sigil) {
-        return Objects.requireNonNullElse(findStrings(filter, name, sigil), Set.of());
+    private static List<String> getStrings(JsonNode filter, String name, String sigil) {
+        return Objects.requireNonNullElse(findStrings(filter, name, sigil), List.of());
     }
 
     /** Each element must start with {@code sigil}, or be {@code *}, which is not a wildcard for IDs but harmless. */
-    private static @Nullable Set<String> findStrings(JsonNode filter, String name, String sigil) {
+    private static @Nullable List<String> findStrings(JsonNode filter, String name, String sigil) {
         Predicate<JsonNode> isElement = element -> element.isString()
                 && (element.stringValue().startsWith(sigil)
                         || element.stringValue().equals("*"));
@@ -168,9 +157,7 @@ record EventFilter(
                         && value.valueStream().allMatch(isElement),
                 "an array of at most " + MAX_LIST_LENGTH + " strings"
                         + (sigil.isEmpty() ? "" : " that start with " + sigil));
-        return list.isArray()
-                ? list.valueStream().map(JsonNode::stringValue).collect(Collectors.toUnmodifiableSet())
-                : null;
+        return list.isArray() ? list.valueStream().map(JsonNode::stringValue).toList() : null;
     }
 
     /** Returns a value of the expected type, or the missing or null node. */

@@ -1,7 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
 import java.util.List;
-import java.util.Set;
 import org.dunmore.weft.server.http.MatrixException;
 
 /**
@@ -9,14 +8,17 @@ import org.dunmore.weft.server.http.MatrixException;
  *
  * @param wildcardPatterns the literals before, between and after the wildcards of each pattern that has any
  */
-record TypePatterns(Set<String> patterns, List<List<String>> wildcardPatterns) {
-    static final TypePatterns NONE = new TypePatterns(Set.of(), List.of());
+record TypePatterns(PackedStrings patterns, List<List<String>> wildcardPatterns) {
+    static final TypePatterns NONE = new TypePatterns(PackedStrings.EMPTY, List.of());
 
     /** The time to match one event is proportional to the total length of the patterns with wildcards. */
     private static final int MAX_WILDCARD_PATTERNS_LENGTH = 1024;
 
+    /** The heap that a string in a list takes besides its characters. */
+    private static final int STRING_OVERHEAD_BYTES = 56;
+
     /** Throws {@link MatrixException}, which names {@code propertyName}, if {@code patterns} exceeds the limit. */
-    static TypePatterns compilePatterns(String propertyName, Set<String> patterns) {
+    static TypePatterns compilePatterns(String propertyName, List<String> patterns) {
         List<String> withWildcards =
                 patterns.stream().filter(pattern -> pattern.contains("*")).toList();
         if (withWildcards.stream().mapToInt(String::length).sum() > MAX_WILDCARD_PATTERNS_LENGTH) {
@@ -26,7 +28,7 @@ record TypePatterns(Set<String> patterns, List<List<String>> wildcardPatterns) {
         return patterns.isEmpty()
                 ? NONE
                 : new TypePatterns(
-                        patterns,
+                        new PackedStrings(patterns),
                         withWildcards.stream()
                                 .map(pattern -> List.of(pattern.split("\\*+", -1)))
                                 .toList());
@@ -42,8 +44,11 @@ record TypePatterns(Set<String> patterns, List<List<String>> wildcardPatterns) {
     }
 
     int estimateRetainedBytes() {
-        return EventFilter.estimateBytes(patterns)
-                + wildcardPatterns.stream().mapToInt(EventFilter::estimateBytes).sum();
+        return patterns.estimateRetainedBytes()
+                + wildcardPatterns.stream()
+                        .flatMap(List::stream)
+                        .mapToInt(literal -> STRING_OVERHEAD_BYTES + literal.length())
+                        .sum();
     }
 
     /** Matches without backtracking: each literal between wildcards takes its first occurrence. */
