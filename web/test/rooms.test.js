@@ -68,6 +68,7 @@ test("two people share one direct room, and an invite can be withdrawn", async (
   await clickButton(firstPage, "People");
   await firstPage.getByLabel("Invite a person").fill(invitee.id);
   await clickButton(firstPage, "Invite");
+  await findPerson(firstPage, invitee).getByText("no server of this name is known").waitFor();
   await confirmAction(findPerson(firstPage, invitee), "Withdraw invite");
   await findPerson(firstPage, invitee).waitFor({ state: "detached" });
 });

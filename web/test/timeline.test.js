@@ -41,8 +41,10 @@ test("after a lost connection the timeline is in order, ends at the newest messa
   const page = await pages.openRoom(reader, "Numbers");
   page.link.setUp(false);
   await writer.sendNumbered(roomId, "message", 1338);
+  page.link.responseByteCount = 0;
   page.link.setUp(true);
   await waitUntilOnScreen(page, "message 1338.");
+  assert.ok(page.link.responseByteCount < 30_000, "the page downloaded the whole backlog");
   await page.getByText("↑ 1,338 unread messages").waitFor();
   assert.equal((await readNumbers(page)).at(-1), 1338);
   await saveScreenshot(page, "unread-above");
@@ -94,6 +96,17 @@ test("messages below the viewport stay unread, and the scroll position and the d
   page.link.setUp(true);
   await page.getByText("↓ 223 unread messages").waitFor();
   await assertPosition(row, y);
+});
+
+test("unread messages start after the user's last message from any device", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Reply", writer);
+  await writer.sendNumbered(roomId, "answered", 30);
+  await reader.sendText(roomId, "reply");
+  await writer.sendNumbered(roomId, "new", 2);
+  const page = await pages.openRoom(reader, "Reply");
+  await page.locator(".divider + .message", { hasText: "new 1." }).waitFor();
+  await waitForBadge(page, "");
 });
 
 test("after a heal the page points to a late message, and lists and labels 1,200 of them", async () => {

@@ -32,6 +32,8 @@ export class Outbox {
   messages = listValues("outbox");
   /** @type {Map<string, Task>} */
   #sendTasksByRoomId = new Map();
+  /** @type {Map<string, {revision: number, arrivalIndex: number}>} */
+  #checksByTransactionId = new Map();
   #checkTask = new Task(CHECK_INTERVAL_MILLIS);
   #rooms;
 
@@ -71,9 +73,7 @@ export class Outbox {
       if (this.#isInTimeline(message)) {
         this.removeMessage(message);
       } else if (message.eventId) {
-        const room = this.#rooms.get(message.roomId);
-        const isKnownHidden = message.isHidden && (room?.section !== "join" || room.state.isOwnUserSealed());
-        if (!isKnownHidden) this.#checkTask.startIfDue(() => this.#checkVisibility(message));
+        this.#trackSavedMessage(message, message.eventId);
       } else if (!message.isRefused) {
         const task = this.#sendTasksByRoomId.get(message.roomId) ?? new Task();
         this.#sendTasksByRoomId.set(message.roomId, task);
@@ -132,12 +132,29 @@ export class Outbox {
     }
   }
 
-  /** @param {OutgoingMessage} message */
-  async #checkVisibility(message) {
-    const event = await fetchOptional(encodePath`/rooms/${message.roomId}/event/${message.eventId ?? ""}`);
-    const syncedIndex = this.#rooms.get(message.roomId)?.unread.lastArrival.index ?? Infinity;
-    if (!event) this.#updateMessage(message, { isHidden: true });
-    else if (getArrivalIndex(event) <= syncedIndex) this.removeMessage(message);
+  /**
+   * A saved message that the timeline lacks is in transit, outside the window, or hidden. The server is asked whether it
+   * is hidden, once for each change of the room's moderation.
+   * @param {OutgoingMessage} message
+   * @param {string} eventId
+   */
+  #trackSavedMessage(message, eventId) {
+    const room = this.#rooms.get(message.roomId);
+    if (!room) return;
+    const revision = room.historyRevision;
+    const check = this.#checksByTransactionId.get(message.transactionId);
+    if (check?.revision !== revision) {
+      this.#checkTask.startIfDue(async () => {
+        const event = await fetchOptional(encodePath`/rooms/${room.id}/event/${eventId}`);
+        this.#checksByTransactionId.set(message.transactionId, {
+          revision,
+          arrivalIndex: event ? getArrivalIndex(event) : Infinity,
+        });
+        this.#updateMessage(message, { isHidden: !event });
+      });
+    } else if (check.arrivalIndex <= room.unread.lastArrival.index && room.timeline.isCurrent()) {
+      this.removeMessage(message);
+    }
   }
 
   /**
@@ -153,6 +170,7 @@ export class Outbox {
 
   #readMessages() {
     this.messages = listValues("outbox");
+    if (this.messages.length === 0) this.#checksByTransactionId.clear();
     notifyChange();
   }
 }

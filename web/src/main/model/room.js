@@ -30,6 +30,8 @@ export class Room {
   membersTask = new Task();
   /** @type {string[]} the users after whom an unnamed room is named */
   heroIds = [];
+  /** Increases whenever earlier events may have been hidden or revealed. */
+  historyRevision = 0;
   /** Whether the room came from the cache, and no sync has confirmed it yet. */
   isFromCache = false;
   /** Whether the room may differ from its entry in the cache. */
@@ -84,6 +86,7 @@ export class Room {
     /** @type {MatrixEvent[]} */
     const events = update.timeline?.events ?? [];
     if (update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
+      this.historyRevision++;
       this.timeline.markStale();
       this.late.markStale();
       this.unread.markStale();

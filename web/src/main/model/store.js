@@ -72,7 +72,7 @@ class Store {
     if (!room || document.hidden) return;
     room.isDirty = true;
     if (room.isFromCache || this.sync.failure?.status === 0) return;
-    if (this.panel === "chat") room.timeline.startRequests();
+    if (this.panel === "chat" || room.section !== "join") room.timeline.startRequests();
     if (room.section !== "join") return;
     room.network.startRequests();
     if (this.panel === "chat") {
@@ -119,7 +119,7 @@ class Store {
     this.rooms.set(roomId, room);
     // After a kick or a ban, the room stays listed with the cause until the user dismisses it.
     const hasLeft = section === "leave" && (room.getOwnMemberEvent()?.sender ?? ownUserId) === ownUserId;
-    if (hasLeft && this.outbox.listMessages(room).length === 0) this.removeRoom(roomId);
+    if (hasLeft && this.outbox.listMessages(room).every((message) => message.eventId)) this.removeRoom(roomId);
   }
 
   #listUnconfirmedRooms() {

@@ -2,7 +2,7 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { getArrivalIndex, isMessage, MESSAGE_TYPES } from "./events.js";
+import { getArrivalIndex, isMessage, isRedacted, MESSAGE_TYPES } from "./events.js";
 import { ownUserId } from "./storage.js";
 import { Task } from "./task.js";
 
@@ -12,7 +12,7 @@ const REQUEST_INTERVAL_MILLIS = 1000;
 
 /**
  * A room's unread messages. A receipt covers every earlier arrival, wherever it is in the history. So one is sent only
- * after all unread messages were on the screen, or, if there are more than MAX_TRACKED_MESSAGES, the first and the newest.
+ * after all unread messages were on the screen, or, if there are at least MAX_TRACKED_MESSAGES, the first and the newest.
  */
 export class UnreadTracker {
   /** The server's count. */
@@ -61,6 +61,8 @@ export class UnreadTracker {
       if (index <= this.lastArrival.index) continue;
       this.lastArrival = { eventId: event.event_id, index };
       if (isMessage(event) && event.sender !== ownUserId) this.#addMessage(event);
+      // The server's count restarts at the user's own message. The receipt must follow, because it bounds the list.
+      else if (isMessage(event) && event.unsigned?.transaction_id && previousCount > 0) this.markAllRead();
     }
     if (this.count === 0) {
       this.#dropMessages(Math.max(this.#readIndex, ...events.slice(-MAX_TRACKED_MESSAGES).map(getArrivalIndex)));
@@ -82,7 +84,10 @@ export class UnreadTracker {
 
   countUnseen() {
     if (this.count === 0 || this.#readIndex >= this.lastArrival.index) return 0;
-    return Math.max(0, (this.#hasAllMessages ? this.#messages.length : this.count) - this.#seenIds.size);
+    return Math.max(
+      0,
+      Math.min(this.count, (this.#hasAllMessages ? this.#messages.length : this.count) - this.#seenIds.size),
+    );
   }
 
   markAllRead() {
@@ -149,7 +154,7 @@ export class UnreadTracker {
     if (lastArrival === this.lastArrival || range.last_arrival_index > this.lastArrival.index) {
       this.lastArrival = { eventId: range.last_event_id, index: range.last_arrival_index };
     }
-    this.#messages = page.chunk;
+    this.#messages = page.chunk.filter((/** @type {MatrixEvent} */ event) => !isRedacted(event));
     this.#hasAllMessages = page.chunk.length < MAX_TRACKED_MESSAGES && page.chunk.length >= this.count;
     this.#dropMessages(this.#readIndex);
   }

@@ -51,10 +51,10 @@ export function PeoplePanel({ room }) {
         h(UserField, { label: "invitePerson" }),
       ),
     h(Field, { label: "findPerson", name: "search", type: "search", onInput: handleSearch }),
+    renderList("people-list", "people", matchingIds, (userId) => renderPerson(room, userId)),
     store.sync.failure || room.membersTask.hasFailed
       ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
       : !room.membersTask.isCurrent() && h("p", { class: "detail" }, getText("loading")),
-    renderList("people-list", "people", matchingIds, (userId) => renderPerson(room, userId)),
     renderList("server-list", "servers", matchingServers, (name) => renderServer(room, name)),
     h(Button, { label: "leaveRoom", action: () => confirmLeave(room) }),
   );

@@ -2,11 +2,17 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 
 /** One device's view of one room, for endpoints outside this package. It is valid within one task of the event loop. */
 public final class TimelineAccess {
+    /** Beyond this many events, the user's last message is not found, and the unread range starts earlier. */
+    private static final int MAX_SCANNED_EVENTS = 2048;
+
     private final RoomReader reader;
 
     TimelineAccess(RoomReader reader) {
@@ -24,7 +30,7 @@ public final class TimelineAccess {
         return new String(output.getBytes().toByteArray(), UTF_8);
     }
 
-    /** Returns the token from which /messages reads forward the events that arrived after the user's receipt and join. */
+    /** Returns the token from which /messages reads forward what arrived after the user's receipt, join and message. */
     public String createUnreadToken() {
         int readPosition =
                 reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0).stream()
@@ -33,7 +39,23 @@ public final class TimelineAccess {
                         .max()
                         .orElse(-1);
         StateEvent join = reader.access().findLatestJoin();
-        return HistoryToken.fromLogPosition(Math.max(readPosition, join == null ? -1 : join.getPosition()) + 1)
+        readPosition = Math.max(readPosition, join == null ? -1 : join.getPosition());
+        return HistoryToken.fromLogPosition(findLastOwnMessage(readPosition) + 1)
                 .toString();
+    }
+
+    /** Returns the position of the user's last message above {@code readPosition}, or else {@code readPosition}. */
+    private int findLastOwnMessage(int readPosition) {
+        Room room = reader.getRoom();
+        int minPosition = Math.max(readPosition + 1, room.getLength() - MAX_SCANNED_EVENTS);
+        for (int position = room.getLength() - 1; position >= minPosition; position--) {
+            StoredEvent event = room.getEvent(position);
+            if (!event.isMerge()
+                    && event.getSender().equals(reader.viewer().userId())
+                    && event.getBody().type().equals(EventTypes.MESSAGE)) {
+                return position;
+            }
+        }
+        return readPosition;
     }
 }
