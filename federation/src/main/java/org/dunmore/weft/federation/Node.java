@@ -44,6 +44,7 @@ import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
@@ -79,6 +80,7 @@ public final class Node implements Protocol, RoomGateway {
     private final JoinFetcher joinFetcher;
     private final InviteInbox inviteInbox;
     private final Outbox outbox;
+    private final Relays relays;
     private final MemberEventDelivery memberEvents;
     private final Offers offers;
     private final RemovalSearch removalSearch;
@@ -100,6 +102,7 @@ public final class Node implements Protocol, RoomGateway {
                 new RoomRegistry(store, identity, time::getWallMillis),
                 scheduler);
         peers = new PeerManager(context, new PeerListener());
+        relays = new Relays(context, peers);
         outbox = new Outbox(scheduler, peers);
         OwnEventDelivery ownEvents = new OwnEventDelivery(context, outbox);
         replicator = new Replicator(
@@ -123,6 +126,10 @@ public final class Node implements Protocol, RoomGateway {
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
+    }
+
+    public Relays getRelays() {
+        return relays;
     }
 
     public RoomRegistry getRooms() {
@@ -339,12 +346,14 @@ public final class Node implements Protocol, RoomGateway {
 
         @Override
         public void onConnected(Connection connection) {
+            relays.handleConnected(connection);
             recovery.handleConnected(connection);
             outbox.handlePeerChanged(connection.getPeer());
         }
 
         @Override
         public void onDisconnected(Connection connection) {
+            relays.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
         }
 
@@ -362,7 +371,9 @@ public final class Node implements Protocol, RoomGateway {
 
         @Override
         public boolean onStreamMessage(Connection connection, Message message) {
-            return replicator.routeStreamMessage(connection, message);
+            return message instanceof Message.Relay relay
+                    ? relays.routeCircuitMessage(connection, relay.body())
+                    : replicator.routeStreamMessage(connection, message);
         }
 
         @Override
@@ -370,6 +381,9 @@ public final class Node implements Protocol, RoomGateway {
             switch (message) {
                 case Query query -> {
                     return requests.handleQuery(connection, query);
+                }
+                case Message.Relay relay -> {
+                    return relays.handleMessage(connection, relay.body());
                 }
                 case Response response -> requests.handleResponse(connection, response);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);

@@ -23,6 +23,7 @@ import org.dunmore.weft.server.storage.DataOwner;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.storage.StorageException;
+import org.dunmore.weft.server.transport.EmbeddedTlsSession;
 import org.dunmore.weft.server.transport.FederationTls;
 import org.dunmore.weft.server.transport.LoadSampler;
 import org.dunmore.weft.server.transport.PollInterval;
@@ -139,10 +140,14 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         if (database.wasCopied()) {
             node.getRecovery().suspectLoss();
         }
+        FederationTls tls = new FederationTls(setup.identity(), setup.trustRoot());
         ProtocolDriver newDriver = new ProtocolDriver(
-                decorator.decorateNode(node, setup),
+                node.getRelays()
+                        .addTunnels(
+                                decorator.decorateNode(node, setup),
+                                (client, _, listener) -> new EmbeddedTlsSession(tls, client, listener)),
                 eventLoop,
-                new FederationTls(setup.identity(), setup.trustRoot()),
+                tls,
                 config.federation().listen().getAddress(),
                 committer,
                 committer::abortCommits);

@@ -207,7 +207,7 @@ public final class Dialer {
     /** Dials or secures if that is due, and returns when to look again. */
     private long advanceTarget(DialTarget target, long now) {
         Peer peer = target.peer;
-        if (peer.getAddresses().isEmpty()) {
+        if (peer.getDialAddresses().isEmpty()) {
             manager.requestDirectory(peer);
             return now + DialBudgets.SLOW_RETRY_MILLIS;
         }
@@ -240,7 +240,7 @@ public final class Dialer {
         getDials(peer).add(dial);
         target.lastDialMillis = now;
         target.retryAtOnce = false;
-        List<String> addresses = peer.getAddresses();
+        List<String> addresses = peer.getDialAddresses();
         scheduler.emitEffect(new Effect.Dial(dial.id, addresses.get(peer.failureCount % addresses.size())));
         failAfter(dial, Phase.CONNECTING, timeoutMillis);
     }

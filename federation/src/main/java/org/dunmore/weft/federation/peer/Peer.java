@@ -19,6 +19,9 @@ public final class Peer {
     private static final int OVERHEAD_MICROS_PER_SECOND = 50_000;
     private static final int OVERHEAD_BURST_MICROS = 2_000_000;
 
+    /** Followed by a server name, it is an address that is dialed through a relay. No host name has a slash. */
+    public static final String RELAY_ADDRESS_PREFIX = "relay/";
+
     private static final long MIN_REFUSAL_MILLIS = 1000;
     private static final long MAX_REFUSAL_MILLIS = 300_000;
 
@@ -47,6 +50,7 @@ public final class Peer {
     long reachableSinceMillis = Scheduler.DISTANT_PAST;
     private long recoveredMillis = Scheduler.DISTANT_PAST;
 
+    private boolean relayed;
     private int distanceClass = -1;
     private final String name;
     private final long nameHash;
@@ -88,9 +92,20 @@ public final class Peer {
         return descriptor == null ? List.of() : descriptor.addresses();
     }
 
+    /** Returns the peer's own addresses, or its relay address if its descriptor has none. */
+    public List<String> getDialAddresses() {
+        return descriptor != null && descriptor.addresses().isEmpty()
+                ? List.of(RELAY_ADDRESS_PREFIX + name)
+                : getAddresses();
+    }
+
+    public String getSiteLabel() {
+        return descriptor == null ? "" : descriptor.site();
+    }
+
     /** Returns whether there is no connection, and the last attempt failed or there is no address to try. */
     public boolean isUnreachable() {
-        return connection == null && (failureCount > 0 || getAddresses().isEmpty());
+        return connection == null && (failureCount > 0 || descriptor == null);
     }
 
     /** Returns when a dial last reached the peer. */
@@ -170,6 +185,12 @@ public final class Peer {
         return 3L * path.getMinRoundTripMillis() / 2;
     }
 
+    /** Records whether the latest connection runs through a relay. */
+    public void setRelayed(boolean value) {
+        relayed = value;
+        distanceClass = classifyDistance();
+    }
+
     void setDescriptor(Descriptor value) {
         descriptor = value;
         distanceClass = classifyDistance();
@@ -199,8 +220,9 @@ public final class Peer {
     }
 
     private int classifyDistance() {
-        String site = descriptor == null ? "" : descriptor.site();
-        boolean labeled = !site.isEmpty() && !ownSite.isEmpty();
+        String site = getSiteLabel();
+        // A relay between two servers of one site may be at another.
+        boolean labeled = !site.isEmpty() && !ownSite.isEmpty() && !(relayed && site.equals(ownSite));
         if (labeled && site.equals(ownSite)) {
             return 0;
         }

@@ -19,8 +19,8 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.Node;
-import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Link;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * code. During any attack it connects to every member, asks each for an eager link so that they subscribe to it, and
  * claims to reach all members so that none looks for another path.
  */
-public final class HostileProtocol implements Protocol {
+public final class HostileProtocol extends ForwardingProtocol {
     static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_CONNECT = 10;
     private static final byte[] PONG_FRAME = MessageCodec.encode(new Pong());
@@ -79,17 +79,13 @@ public final class HostileProtocol implements Protocol {
             TimeSource time,
             RandomGenerator random,
             Supplier<@Nullable RoomId> attackedRoomId) {
+        super(node);
         this.attackFactory = attackFactory;
         this.node = node;
         this.signer = signer;
         this.time = time;
         this.random = random;
         this.attackedRoomId = attackedRoomId;
-    }
-
-    @Override
-    public void onDialed(long connectionId, int roundTripMillis) {
-        node.onDialed(connectionId, roundTripMillis);
     }
 
     @Override
@@ -117,11 +113,6 @@ public final class HostileProtocol implements Protocol {
     }
 
     @Override
-    public void onPartialFrame(long connectionId) {
-        node.onPartialFrame(connectionId);
-    }
-
-    @Override
     public void onWritten(long connectionId, int frameBytes) {
         PeerConnection peer = peers.get(connectionId);
         if (peer != null && peer.recordWritten(frameBytes)) {
@@ -133,16 +124,6 @@ public final class HostileProtocol implements Protocol {
     public void onClosed(long connectionId) {
         peers.remove(connectionId);
         node.onClosed(connectionId);
-    }
-
-    @Override
-    public void onSynced(long token) {
-        node.onSynced(token);
-    }
-
-    @Override
-    public void setStorageAvailable(boolean available) {
-        node.setStorageAvailable(available);
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.relay.TlsSession;
 
 /** One run of a server, from a start to a crash: the production {@link Node}, and the driver of its effects. */
 public final class ServerProcess implements TimeSource {
@@ -122,7 +123,7 @@ public final class ServerProcess implements TimeSource {
     }
 
     void start(Protocol wrappedProtocol) {
-        protocol = wrappedProtocol;
+        protocol = node.getRelays().addTunnels(wrappedProtocol, this::createTlsSession);
         runTask(() -> {});
         pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::offerEvent));
     }
@@ -187,6 +188,15 @@ public final class ServerProcess implements TimeSource {
     void removeConnection(long id, SimulatedConnection connection) {
         connectionsById.remove(id, connection);
         connections.remove(connection);
+    }
+
+    private TlsSession createTlsSession(boolean client, String peerName, TlsSession.Listener listener) {
+        SimulatedServer peer = simulation.getServers().stream()
+                .filter(other -> other.getName().equals(peerName))
+                .findAny()
+                .orElseThrow();
+        return new SimulatedTlsSession(
+                identity.certificate(), client, listener, frame -> simulation.notifyFrameSent(server, peer, frame));
     }
 
     private void executeTask(Runnable task) {

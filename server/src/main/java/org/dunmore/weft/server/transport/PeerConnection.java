@@ -80,18 +80,25 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         sslHandler = new SslHandler(tls.createEngine(outbound));
         // The protocol times out its own dials, and PendingHandshakes times out the others.
         sslHandler.setHandshakeTimeoutMillis(0);
-        channel.pipeline()
-                .addFirst(
-                        sslHandler,
-                        new LengthFieldBasedFrameDecoder(
-                                LENGTH_BYTES + Protocol.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES));
+        channel.pipeline().addFirst(sslHandler, createFrameDecoder());
+    }
+
+    static LengthFieldBasedFrameDecoder createFrameDecoder() {
+        return new LengthFieldBasedFrameDecoder(
+                LENGTH_BYTES + Protocol.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    }
+
+    static ByteBuf encodeFrame(Channel channel, byte[] frame) {
+        return channel.alloc()
+                .heapBuffer(LENGTH_BYTES + frame.length)
+                .writeMedium(frame.length)
+                .writeBytes(frame);
     }
 
     /** Queues {@code frame} until the next flush of the channel. */
     void writeFrame(byte[] frame) {
         int frameBytes = frame.length;
-        ByteBuf buffer = channel.alloc().heapBuffer(LENGTH_BYTES + frameBytes);
-        channel.write(buffer.writeMedium(frameBytes).writeBytes(frame)).addListener(result -> {
+        channel.write(encodeFrame(channel, frame)).addListener(result -> {
             if (result.isSuccess()) {
                 recordWritten(frameBytes);
                 listener.onWritten(this, frameBytes);

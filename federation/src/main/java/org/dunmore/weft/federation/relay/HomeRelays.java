@@ -1,0 +1,95 @@
+package org.dunmore.weft.federation.relay;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.RelayMessage;
+
+/**
+ * The relays at which a server without an address can be found. Every server computes the same order of candidates from
+ * the directory, so the two ends meet at the first reachable ones, on either side of a split, without publishing them.
+ */
+final class HomeRelays {
+    static final int HOME_COUNT = 2;
+
+    /** Once there is a home, only this many unreachable candidates that rank above it are probed. */
+    private static final int MAX_PROBED_COUNT = 4;
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final Map<String, RelayLink> links;
+    private final Map<Peer, List<Peer>> rankings = new HashMap<>();
+    private final Set<RelayLink> registeredLinks = new HashSet<>();
+    private int directoryVersion = -1;
+
+    /** {@code links} is a view of the direct connections, by peer name. */
+    HomeRelays(NodeContext context, PeerManager peers, Map<String, RelayLink> links) {
+        this.context = context;
+        this.peers = peers;
+        this.links = links;
+    }
+
+    /** Returns the servers with an address: unmetered ones first, then those of the site of {@code client}, then by a hash. */
+    List<Peer> rankCandidates(Peer client) {
+        if (directoryVersion != peers.getDirectory().getVersion()) {
+            directoryVersion = peers.getDirectory().getVersion();
+            rankings.clear();
+        }
+        return rankings.computeIfAbsent(
+                client,
+                _ -> peers.getDirectory().getPeers().stream()
+                        .filter(peer -> !peer.getAddresses().isEmpty())
+                        .sorted(Comparator.comparing(Peer::isMetered)
+                                .thenComparing(peer -> !peer.getSiteLabel().equals(client.getSiteLabel()))
+                                .thenComparingLong(
+                                        peer -> HashCommon.murmurHash3(peer.getNameHash() ^ client.getNameHash())))
+                        .toList());
+    }
+
+    /** Keeps this server connected to its first reachable candidates, and to a seed, which its operator has chosen. */
+    void renewConnections() {
+        List<Peer> candidates = rankCandidates(peers.getDirectory().getPeer(context.getServerName()));
+        registeredLinks.removeIf(link -> !link.connection.isOpen());
+        connectToFirst(candidates, HOME_COUNT);
+        connectToFirst(
+                candidates.stream()
+                        .filter(peer -> !Collections.disjoint(
+                                peer.getAddresses(), context.settings().seeds()))
+                        .toList(),
+                1);
+    }
+
+    private void connectToFirst(List<Peer> candidates, int count) {
+        int homeCount = 0;
+        int probedCount = 0;
+        for (Peer candidate : candidates) {
+            if (homeCount == count) {
+                return;
+            }
+            if (!candidate.isUnreachable()) {
+                homeCount++;
+                peers.getDialer()
+                        .renewDemand(
+                                candidate,
+                                registeredLinks.isEmpty() ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+                RelayLink link = links.get(candidate.getName());
+                if (link != null && registeredLinks.add(link)) {
+                    link.sendMessage(new RelayMessage.Register());
+                }
+            } else if (registeredLinks.isEmpty() || probedCount++ < MAX_PROBED_COUNT) {
+                peers.getDialer()
+                        .renewDemand(
+                                candidate, registeredLinks.isEmpty() ? Dialer.Demand.PROBE : Dialer.Demand.RECHECK);
+            }
+        }
+    }
+}

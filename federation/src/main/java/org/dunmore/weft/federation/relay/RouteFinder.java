@@ -1,0 +1,178 @@
+package org.dunmore.weft.federation.relay;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.RelayMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the relays that are connected to one server without an address, and chooses among them. A relay is asked once on
+ * a connection and then reports changes, so repeated dials of an absent server send nothing.
+ */
+final class RouteFinder {
+    private static final int MAX_ASKED_COUNT = 16;
+
+    /** Bounds the timeouts that a relay can cause with a false round trip. */
+    private static final int MAX_CLAIMED_ROUND_TRIP_MILLIS = 2000;
+
+    /** How long the connected relays have to answer, beyond their round trip, before others are dialed. */
+    private static final long ANSWER_TIMEOUT_MILLIS = 100;
+
+    /** How long an alternative is sought before a relay that has recently failed is used again. */
+    private static final long ALTERNATIVE_TIMEOUT_MILLIS = 1000;
+
+    private static final long MIN_PENALTY_MILLIS = 30_000;
+    private static final long MAX_PENALTY_MILLIS = 3_600_000;
+    private static final long MIN_DIAL_INTERVAL_MILLIS = 1000;
+    private static final long MAX_DIAL_INTERVAL_MILLIS = 20_000;
+
+    /** The candidates that are dialed. The target uses the last ones only if it cannot reach the first. */
+    private static final int MAX_DIALED_COUNT = 2 * HomeRelays.HOME_COUNT;
+
+    /** A path through {@code relay}. It is {@code provisional} if a much shorter one is only avoided for a recent failure. */
+    record Route(RelayLink relay, int roundTripMillis, boolean provisional) {}
+
+    /**
+     * Limits the dials of relays by all finders, at about 3 kB each. A finder's first dials have their own budget, so
+     * that servers that are long absent do not delay them.
+     */
+    record DialBudget(TokenBucket firstDials, TokenBucket laterDials) {
+        DialBudget(boolean metered) {
+            this(new TokenBucket(metered ? 0.02 : 0.5, 8), new TokenBucket(metered ? 0.002 : 0.1, 2));
+        }
+    }
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final HomeRelays homes;
+    private final Map<String, RelayLink> links;
+    private final DialBudget dialBudget;
+    private final Peer target;
+
+    /** The asked relays, and the round trip that each reports to the target; 0 without a connection. */
+    private final Map<RelayLink, Integer> reportedRoundTrips = new LinkedHashMap<>();
+
+    private final Map<Peer, Backoff> penalties = new HashMap<>();
+    private final Backoff dialBackoff = new Backoff(MIN_DIAL_INTERVAL_MILLIS, MAX_DIAL_INTERVAL_MILLIS);
+    private int dialCount;
+    private long answerDeadline;
+    private long alternativeDeadline;
+
+    RouteFinder(
+            NodeContext context,
+            PeerManager peers,
+            HomeRelays homes,
+            Map<String, RelayLink> links,
+            DialBudget dialBudget,
+            Peer target) {
+        this.context = context;
+        this.peers = peers;
+        this.homes = homes;
+        this.links = links;
+        this.dialBudget = dialBudget;
+        this.target = target;
+    }
+
+    void handleRoute(RelayLink relay, int roundTripMillis) {
+        reportedRoundTrips.replace(relay, Math.min(roundTripMillis, MAX_CLAIMED_ROUND_TRIP_MILLIS));
+    }
+
+    /** Records the end of a connection through {@code relay}. The ends cannot tell whether the relay caused it. */
+    void recordClosed(Peer relay) {
+        long now = context.scheduler().getNow();
+        penalties
+                .computeIfAbsent(relay, _ -> new Backoff(MIN_PENALTY_MILLIS, MAX_PENALTY_MILLIS))
+                .recordFailure(now);
+        alternativeDeadline = now + ALTERNATIVE_TIMEOUT_MILLIS;
+    }
+
+    /** Returns the best known route, or null. Unless there is one without a penalty, it also extends the search. */
+    @Nullable
+    Route findRoute() {
+        long now = context.scheduler().getNow();
+        reportedRoundTrips.keySet().removeIf(relay -> !relay.connection.isOpen());
+        List<RelayLink> relays = reportedRoundTrips.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        RelayLink best = relays.stream()
+                .filter(relay -> !relay.connection.isOverdue())
+                .min(Comparator.comparingLong((RelayLink relay) -> getPenaltyMillis(relay, now))
+                        .thenComparing(relay -> relay.getPeer().isMetered())
+                        .thenComparingInt(this::getRoundTripMillis))
+                .orElse(null);
+        if (best == null || getPenaltyMillis(best, now) > 0) {
+            askConnectedRelays(now);
+            dialNextRelay(now);
+            if (best == null || now < alternativeDeadline) {
+                return null;
+            }
+        } else {
+            dialCount = 0;
+        }
+        int roundTripMillis = getRoundTripMillis(best);
+        return new Route(
+                best,
+                roundTripMillis,
+                relays.stream().anyMatch(relay -> 2 * getRoundTripMillis(relay) < roundTripMillis));
+    }
+
+    private void askConnectedRelays(long now) {
+        homes.rankCandidates(target).stream()
+                .filter(Peer::isConnected)
+                .flatMap(candidate -> Stream.ofNullable(links.get(candidate.getName())))
+                .limit(MAX_ASKED_COUNT)
+                .forEach(relay -> {
+                    if (reportedRoundTrips.putIfAbsent(relay, 0) == null) {
+                        relay.sendMessage(new RelayMessage.Watch(target.getName()));
+                        answerDeadline = Math.max(
+                                answerDeadline,
+                                now + ANSWER_TIMEOUT_MILLIS + relay.getPeer().getRoundTripMillis());
+                    }
+                });
+    }
+
+    private void dialNextRelay(long now) {
+        if (now < Math.max(answerDeadline, dialBackoff.getEndMillis())) {
+            return;
+        }
+        dialBackoff.recordFailure(now);
+        List<Peer> candidates = homes.rankCandidates(target).stream()
+                .filter(peer -> !peer.getName().equals(context.getServerName()))
+                .toList();
+        candidates.stream()
+                .limit(HomeRelays.HOME_COUNT)
+                .filter(Peer::isUnreachable)
+                .forEach(candidate -> peers.getDialer().renewDemand(candidate, Dialer.Demand.PROBE));
+        Optional<Peer> next = candidates.stream()
+                .filter(candidate -> !candidate.isUnreachable())
+                .limit(MAX_DIALED_COUNT)
+                .filter(candidate -> !candidate.isConnected())
+                .findFirst();
+        if (next.isPresent()
+                && (dialCount < MAX_DIALED_COUNT ? dialBudget.firstDials : dialBudget.laterDials).tryAcquire(now)) {
+            dialCount++;
+            peers.getDialer().renewDemand(next.get(), Dialer.Demand.CONNECT);
+        }
+    }
+
+    private long getPenaltyMillis(RelayLink relay, long now) {
+        Backoff penalty = penalties.get(relay.getPeer());
+        return penalty == null ? 0 : Math.max(0, penalty.getEndMillis() - now);
+    }
+
+    private int getRoundTripMillis(RelayLink relay) {
+        return relay.getPeer().getRoundTripMillis() + reportedRoundTrips.getOrDefault(relay, 0);
+    }
+}

@@ -1,0 +1,206 @@
+package org.dunmore.weft.federation.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.RelayMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Performs a protocol's effects on relayed connections, as its driver does on sockets. A dial succeeds once a relay
+ * reports a connection to the target, and only {@link Effect.Secure} opens a circuit.
+ */
+final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
+    private static final long DIAL_POLL_MILLIS = 200;
+
+    // The time for a direct connection to a caller that has an address, before its circuit is answered.
+    private static final long CALLBACK_TIMEOUT_MILLIS = 1500;
+    private static final int CALLBACK_TIMEOUT_ROUND_TRIPS = 3;
+
+    private final TlsSession.Factory sessionFactory;
+    private final Scheduler scheduler;
+    private final PeerManager peers;
+    private final Function<Peer, RouteFinder> finders;
+    private final Alarm dialAlarm;
+    private final Map<Long, Dial> dials = new LinkedHashMap<>();
+    private final Long2ObjectOpenHashMap<Tunnel> tunnels = new Long2ObjectOpenHashMap<>();
+    private final SequencedSet<Tunnel> scheduledTunnels = new LinkedHashSet<>();
+    private List<Effect> effects = new ArrayList<>();
+
+    /** Set during {@link Protocol#onAccepted}, in which the node reports a connection whose ID is not yet known here. */
+    private @Nullable Tunnel acceptedTunnel;
+
+    /** {@code route} is null until the dial has succeeded. */
+    private record Dial(Peer target, RouteFinder.@Nullable Route route) {}
+
+    TunnelProtocol(
+            Protocol delegate,
+            TlsSession.Factory sessionFactory,
+            Scheduler scheduler,
+            PeerManager peers,
+            Function<Peer, RouteFinder> finders) {
+        super(delegate);
+        this.sessionFactory = sessionFactory;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.finders = finders;
+        dialAlarm = new Alarm(scheduler, this::advanceDials);
+    }
+
+    @Nullable
+    Tunnel findTunnel(long connectionId) {
+        return acceptedTunnel != null ? acceptedTunnel : tunnels.get(connectionId);
+    }
+
+    void scheduleDials() {
+        dialAlarm.wakeNow();
+    }
+
+    /** Returns false if the directory lacks the caller, whose name is only the relay's claim until TLS completes. */
+    boolean acceptTunnel(RelayLink relay, RelayMessage.Open request) {
+        Peer caller = peers.getDirectory().findPeer(request.serverName());
+        if (caller == null) {
+            return false;
+        }
+        boolean hasAddress = !caller.getAddresses().isEmpty();
+        long delayMillis = 0;
+        if (hasAddress) {
+            peers.getDialer().renewDemand(caller, Dialer.Demand.CONNECT);
+            delayMillis = CALLBACK_TIMEOUT_MILLIS
+                    + (long) CALLBACK_TIMEOUT_ROUND_TRIPS
+                            * Math.max(
+                                    caller.getRoundTripMillis(), relay.getPeer().getRoundTripMillis());
+        }
+        RouteFinder.Route route = new RouteFinder.Route(relay, relay.getPeer().getRoundTripMillis(), hasAddress);
+        scheduleTunnel(new Tunnel(scheduler, this, caller, route, request, delayMillis));
+        return true;
+    }
+
+    @Override
+    public long poll() {
+        advanceTunnels();
+        long delayMillis = delegate.poll();
+        for (Effect effect : delegate.drainEffects()) {
+            if (!performEffect(effect)) {
+                effects.add(effect);
+            }
+        }
+        // What the tunnels pass to the delegate needs another poll.
+        return advanceTunnels() ? 0 : Math.clamp(scheduler.getNextDueMillis() - scheduler.getNow(), 0, delayMillis);
+    }
+
+    @Override
+    public List<Effect> drainEffects() {
+        List<Effect> drained = effects;
+        effects = new ArrayList<>();
+        return drained;
+    }
+
+    @Override
+    public void scheduleTunnel(Tunnel tunnel) {
+        scheduledTunnels.add(tunnel);
+    }
+
+    @Override
+    public long handleSecured(Tunnel tunnel, ServerCertificate certificate, int roundTripMillis) {
+        if (tunnel.outbound) {
+            delegate.onSecured(tunnel.connectionId, certificate);
+            return tunnel.connectionId;
+        }
+        acceptedTunnel = tunnel;
+        long connectionId = delegate.onAccepted(certificate, roundTripMillis);
+        acceptedTunnel = null;
+        tunnels.put(connectionId, tunnel);
+        return connectionId;
+    }
+
+    @Override
+    public void handleClosed(Tunnel tunnel) {
+        if (tunnels.remove(tunnel.connectionId, tunnel)) {
+            finders.apply(tunnel.peer).recordClosed(tunnel.relay);
+            delegate.onClosed(tunnel.connectionId);
+        }
+    }
+
+    /** Returns whether any tunnel had work. */
+    private boolean advanceTunnels() {
+        boolean hasWork = !scheduledTunnels.isEmpty();
+        while (!scheduledTunnels.isEmpty()) {
+            scheduledTunnels.removeFirst().advance(delegate, sessionFactory);
+        }
+        return hasWork;
+    }
+
+    /** Returns false if {@code effect} is for the driver. */
+    private boolean performEffect(Effect effect) {
+        return switch (effect) {
+            case Effect.Dial(long id, String address)
+            when address.startsWith(Peer.RELAY_ADDRESS_PREFIX) -> {
+                Peer target = peers.getDirectory().findPeer(address.substring(Peer.RELAY_ADDRESS_PREFIX.length()));
+                if (target != null) {
+                    dials.put(id, new Dial(target, null));
+                    scheduleDials();
+                }
+                yield true;
+            }
+            case Effect.Secure(long id) -> openTunnel(id);
+            case Effect.Send(long id, byte[] frame) -> applyToTunnel(id, tunnel -> tunnel.sendFrame(frame));
+            case Effect.SetReading(long id, boolean enabled) -> applyToTunnel(id, tunnel -> tunnel.setReading(enabled));
+            case Effect.Close(long id) -> dials.remove(id) != null || applyToTunnel(id, Tunnel::close);
+            default -> false;
+        };
+    }
+
+    private boolean applyToTunnel(long connectionId, Consumer<Tunnel> action) {
+        Tunnel tunnel = tunnels.get(connectionId);
+        if (tunnel != null) {
+            action.accept(tunnel);
+        }
+        return tunnel != null;
+    }
+
+    private boolean openTunnel(long connectionId) {
+        Dial dial = dials.remove(connectionId);
+        if (dial != null) {
+            Tunnel tunnel = new Tunnel(scheduler, this, dial.target, requireNonNull(dial.route), null, 0);
+            tunnel.connectionId = connectionId;
+            tunnels.put(connectionId, tunnel);
+            if (!dial.route.relay().connection.isOpen()) {
+                tunnel.close();
+            }
+        }
+        return dial != null;
+    }
+
+    private void advanceDials() {
+        for (long connectionId : List.copyOf(dials.keySet())) {
+            Dial dial = requireNonNull(dials.get(connectionId));
+            if (dial.route == null) {
+                RouteFinder.Route route = finders.apply(dial.target).findRoute();
+                if (route == null) {
+                    dialAlarm.wakeAfter(DIAL_POLL_MILLIS);
+                } else {
+                    dials.put(connectionId, new Dial(dial.target, route));
+                    delegate.onDialed(connectionId, route.roundTripMillis());
+                }
+            }
+        }
+    }
+}
