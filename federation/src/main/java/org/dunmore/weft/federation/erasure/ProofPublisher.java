@@ -164,7 +164,7 @@ final class ProofPublisher {
             List<byte[]> keys = listKeys(nextPosition, ErasureEvents.MAX_PROOFS);
             Map<EventId, ErasureProof> proofs = new LinkedHashMap<>();
             for (byte[] key : keys) {
-                int position = Table.getKeyPart(key, 1);
+                int position = Table.getKeyPart(key, 2);
                 nextPosition = position + 1;
                 Request request = policy.evaluateEntry(room, room.getEvent(position));
                 if (request == null) {
