@@ -95,8 +95,7 @@ final class RoomLister {
         Event event = room.rebuildEvent(head);
         byte[] certificate = branch.getOrigin().getCertificate().encoded();
         byte[] encodedEvent = new EventCodec().encode(event);
-        connection.sendMessage(new RoomProof(
-                roomId, certificate, encodedEvent, event.body().content(), requireNonNull(head.getSignature())));
+        connection.sendMessage(new RoomProof(roomId, certificate, encodedEvent, requireNonNull(head.getSignature())));
         return PROOF_COST;
     }
 

@@ -203,7 +203,7 @@ public sealed interface Message {
     record RoomProofRequest(RoomId roomId) implements RecoveryMessage {}
 
     /** An event that the receiver once signed, which shows a server with an empty disk that the room is its own. */
-    record RoomProof(RoomId roomId, byte[] certificate, byte[] encodedEvent, byte[] content, byte[] signature)
+    record RoomProof(RoomId roomId, byte[] certificate, byte[] encodedEvent, byte[] signature)
             implements RoomMessage, RecoveryMessage {}
 
     /** Asks the receiver to fetch an event from the sender, which need not be a member. */

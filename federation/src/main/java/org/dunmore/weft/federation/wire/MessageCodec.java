@@ -55,7 +55,7 @@ import org.dunmore.weft.federation.wire.Message.Unsubscribe;
 
 /** The encoding of a {@link Message}: a type byte, the room ID if it has one, then its fields. */
 public final class MessageCodec {
-    private static final int MAX_ENCODED_EVENT_BYTES = 4096;
+    private static final int MAX_ENCODED_EVENT_BYTES = EventBody.MAX_CONTENT_BYTES + 4096;
 
     private MessageCodec() {}
 
@@ -110,7 +110,6 @@ public final class MessageCodec {
                 writeHeader(25, m, out)
                         .writeSizedBytes(m.certificate())
                         .writeSizedBytes(m.encodedEvent())
-                        .writeSizedBytes(m.content())
                         .writeBytes(m.signature());
             case Offer m -> m.eventId().write(writeHeader(26, m, out));
             case Invite m -> writeInvite(m, writeHeader(27, m, out));
@@ -207,7 +206,6 @@ public final class MessageCodec {
                         RoomId.read(in),
                         in.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"),
                         in.readSizedBytes(MAX_ENCODED_EVENT_BYTES, "event length"),
-                        in.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "content length"),
                         in.readBytes(Ed25519.SIGNATURE_BYTES));
             case 26 -> new Offer(RoomId.read(in), EventId.read(in));
             case 27 -> readInvite(in);

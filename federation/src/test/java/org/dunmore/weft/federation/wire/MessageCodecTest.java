@@ -76,7 +76,7 @@ class MessageCodecTest {
             new HeadsRequest(room),
             new Heads(room, heads),
             new UnknownRoom(room),
-            new RoomProof(room, bytes, bytes, bytes, new byte[64]),
+            new RoomProof(room, bytes, bytes, new byte[64]),
             new RoomListRequest(3),
             new RoomList(
                     List.of(new ListedRoom(room, id, List.of(id)), new ListedRoom(room, null, List.of())), 7, 1500),
