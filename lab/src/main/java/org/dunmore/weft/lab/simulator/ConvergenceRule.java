@@ -3,8 +3,10 @@ package org.dunmore.weft.lab.simulator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,9 @@ final class ConvergenceRule {
         this.peerChecker = peerChecker;
     }
 
-    /** Returns what keeps the honest servers in contact from having converged, or null. */
+    /** Returns what keeps the honest servers in contact from having converged in the included rooms, or null. */
     @Nullable
-    String findViolation() {
+    String findViolation(Predicate<RoomId> includesRoom) {
         List<SimulatedServer> servers = simulation.getServers().stream()
                 .filter(server -> server.isRunning() && server.isHonest())
                 .toList();
@@ -32,7 +34,8 @@ final class ConvergenceRule {
             for (Room room : server.getNode().getRooms().getRooms()) {
                 Set<String> memberNames = RemovalRule.findJoinedServers(room.getCurrentState());
                 for (SimulatedServer member : servers) {
-                    if (!member.equals(server)
+                    if (includesRoom.test(room.getId())
+                            && !member.equals(server)
                             && memberNames.contains(member.getName())
                             && !isSettled(server, room, member)) {
                         return "P4: in room " + room.getId() + ", " + Simulation.describeRoom(server, room.getId())

@@ -54,6 +54,7 @@ final class PromiseChecker {
 
     boolean checksEvents = true;
 
+    private long contentBytes;
     private final Map<String, SimulatedServer> serversByName = new HashMap<>();
     private final Map<SimulatedServer, List<Confirmation>> confirmations = new HashMap<>();
     private final Map<EventId, KnownEvent> knownEvents = new HashMap<>();
@@ -130,6 +131,11 @@ final class PromiseChecker {
         return requireNonNull(knownEvents.get(eventId)).hasHonestReplica;
     }
 
+    /** Returns the size of the content of all events that any server has stored. */
+    long getContentBytes() {
+        return contentBytes;
+    }
+
     int getEventCount() {
         return knownEvents.size();
     }
@@ -154,7 +160,8 @@ final class PromiseChecker {
         KnownEvent known = knownEvents.get(id);
         if (known == null) {
             knownEvents.put(id, new KnownEvent(process, event.isAccepted(), stateDigest));
-            checkFirstSight(server, room, event);
+            contentBytes += event.getBody().content().length;
+            checkFirstAppend(server, room, event);
             return;
         }
         SimulatedServer firstServer = known.firstHolder.getServer();
@@ -184,7 +191,7 @@ final class PromiseChecker {
         }
     }
 
-    private void checkFirstSight(SimulatedServer server, Room room, StoredEvent event) {
+    private void checkFirstAppend(SimulatedServer server, Room room, StoredEvent event) {
         SimulatedServer origin = getOriginServer(room, event);
         requirePromise(
                 event.isMerge() || event.getBody().sender().endsWith(":" + origin.getName()),

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.hostile.HostileProtocol;
+import org.jspecify.annotations.Nullable;
 
 /** The hostile servers of a random run: usually none, otherwise one or two, which may collude. */
 final class RandomAttack {
@@ -50,6 +51,16 @@ final class RandomAttack {
                     process.getRandom(),
                     () -> attackedRoomIds.get(server)));
         }
+    }
+
+    /** Starts the floods that add no valid events in {@code roomId}, or stops them if it is null. */
+    void setFloodedRoom(@Nullable RoomId roomId) {
+        behaviors.forEach((server, behavior) -> {
+            if (FLOODING_BEHAVIORS.contains(behavior)) {
+                simulation.writeTrace(() -> server + " floods room " + roomId);
+                attackedRoomIds.compute(server, (_, _) -> roomId);
+            }
+        });
     }
 
     /** Schedules the attacks within {@code durationMillis}. One that only withholds or lies never stops. */

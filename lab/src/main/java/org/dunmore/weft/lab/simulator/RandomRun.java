@@ -1,8 +1,10 @@
 package org.dunmore.weft.lab.simulator;
 
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.event.RoomId;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: set-up, a random workload under random faults, and then convergence with some and with all servers. */
 final class RandomRun {
@@ -10,6 +12,9 @@ final class RandomRun {
 
     /** Convergence must last this long, so that the effects of frames in flight are checked too. */
     private static final long STABLE_MILLIS = 4000;
+
+    /** Floods start this long before the faults end, so that they have filled the queues. */
+    private static final long FLOOD_LEAD_MILLIS = 2000;
 
     /** The limit for joins that wait for hostile sources, one after another. */
     private static final long SLOW_JOIN_MILLIS = 1_200_000;
@@ -22,16 +27,24 @@ final class RandomRun {
 
     private final PeerChecker peerChecker;
     private final ConvergenceRule convergenceRule;
+    private final ResourceChecker resourceChecker;
     private long convergenceMillis;
 
     RandomRun(long seed) {
         SplittableRandom seedRandom = new SplittableRandom(seed);
-        simulation = new Simulation(
-                seedRandom.nextLong(),
-                seedRandom.nextInt(20) == 0 ? seedRandom.nextInt(7, 15) : seedRandom.nextInt(2, 7));
+        simulation = new Simulation(seedRandom.nextLong(), drawServerCount(seedRandom));
         random = seedRandom;
         peerChecker = new PeerChecker(simulation);
+        resourceChecker = new ResourceChecker(simulation);
         convergenceRule = new ConvergenceRule(simulation, peerChecker);
+    }
+
+    /** Small runs find most faults per second. The largest pass the protocol's thresholds of 16, 32 and 64 servers. */
+    private static int drawServerCount(RandomGenerator random) {
+        int percentile = random.nextInt(100);
+        return percentile < 88
+                ? random.nextInt(2, 7)
+                : percentile < 98 ? random.nextInt(7, 20) : random.nextInt(20, 81);
     }
 
     Simulation getSimulation() {
@@ -55,24 +68,28 @@ final class RandomRun {
         int durationMillis = random.nextInt(5000, 50_000);
         scheduleRandomly(random.nextInt(10, 100), durationMillis, workload::runAction);
         scheduleRandomly(random.nextInt(1, 14), durationMillis, faults::injectFault);
-        scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomConsistency);
+        scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomServer);
         attack.scheduleAttacks(firstRoomId, durationMillis);
         simulation.runFor(durationMillis);
 
         faults.freezeFaults();
         simulation.runFor(random.nextInt(20) == 0 ? random.nextInt(60_000, 400_000) : random.nextInt(5000));
+        attack.setFloodedRoom(firstRoomId);
+        simulation.runFor(FLOOD_LEAD_MILLIS);
         if (faults.repairFaults(random.nextBoolean() ? 0.5 : 0) > 0) {
             awaitConvergence(workload);
             faults.repairFaults(0);
         }
         awaitConvergence(workload);
+        attack.setFloodedRoom(null);
         simulation.runUntil(
-                () -> workload.findPendingRequest(true) == null,
+                () -> workload.findPendingRequest(true, _ -> true) == null,
                 SLOW_JOIN_MILLIS,
-                () -> "P3: no response to " + workload.findPendingRequest(true));
+                () -> "P3: no response to " + workload.findPendingRequest(true, _ -> true));
         faults.restartSomeServers();
         workload.sendFromAllMembers();
         awaitConvergence(workload);
+        resourceChecker.checkBytes(faults.getFaultCount());
         return new Summary(
                 simulation.queue.getStepCount(),
                 simulation.checker.getEventCount(),
@@ -87,33 +104,40 @@ final class RandomRun {
         }
     }
 
-    /** The 60 seconds run from now, or from the confirmation of a request that was still in progress. */
+    /** A room's 60 seconds run from now, or from the confirmation of a request in it that was still in progress. */
     private void awaitConvergence(RandomWorkload workload) {
         simulation.writeTrace(() -> "awaiting convergence");
         long startMillis = simulation.getNowMillis();
         long violationMillis = startMillis;
         while (simulation.getNowMillis() - violationMillis < STABLE_MILLIS) {
             simulation.runFor(CHECK_INTERVAL_MILLIS);
-            String request = workload.findPendingRequest(false);
-            String violation = request != null ? "P3: no response to " + request : convergenceRule.findViolation();
-            if (violation != null) {
+            if (findViolation(workload, _ -> true) != null) {
                 violationMillis = simulation.getNowMillis();
-                long elapsedMillis = violationMillis - Math.max(startMillis, workload.getLastResponseMillis());
-                convergenceMillis = Math.max(convergenceMillis, elapsedMillis);
-                if (elapsedMillis >= Simulation.CONVERGENCE_MILLIS) {
+                convergenceMillis = Math.max(convergenceMillis, violationMillis - startMillis);
+                long overdueMillis = violationMillis - Simulation.CONVERGENCE_MILLIS;
+                String violation = findViolation(
+                        workload,
+                        roomId -> Math.max(startMillis, workload.getLastResponseMillis(roomId)) <= overdueMillis);
+                if (violation != null) {
                     throw new AssertionError(violation);
                 }
             }
         }
-        simulation.getServers().forEach(this::checkStories);
+        simulation.getServers().forEach(this::checkServer);
     }
 
-    private void checkRandomConsistency() {
-        checkStories(simulation.getServer(random.nextInt(simulation.getServers().size())));
+    private @Nullable String findViolation(RandomWorkload workload, Predicate<RoomId> includesRoom) {
+        String request = workload.findPendingRequest(false, includesRoom);
+        return request != null ? "P3: no response to " + request : convergenceRule.findViolation(includesRoom);
     }
 
-    private void checkStories(SimulatedServer server) {
+    private void checkRandomServer() {
+        checkServer(simulation.getServer(random.nextInt(simulation.getServers().size())));
+    }
+
+    private void checkServer(SimulatedServer server) {
         if (server.isRunning()) {
+            resourceChecker.checkMemory(server);
             ServerProcess process = server.getProcess();
             process.runTask(() -> server.getNode()
                     .getRooms()

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -75,9 +77,9 @@ final class RandomWorkload {
     private final List<RoomId> roomIds = new ArrayList<>();
     private final List<Request> requests = new ArrayList<>();
 
+    private final Map<RoomId, Long> lastResponseMillis = new HashMap<>();
     private long remainingBulkBytes;
     private boolean crossesCheckpoint;
-    private long lastResponseMillis;
 
     /** Bulk traffic is limited to five seconds of {@code minBitsPerSecond}, so that P4's 60-second bound applies. */
     RandomWorkload(Simulation simulation, long minBitsPerSecond) {
@@ -178,20 +180,21 @@ final class RandomWorkload {
 
     /** Returns the description of a request that a running honest server has not answered, or null. */
     @Nullable
-    String findPendingRequest(boolean includesSlowJoins) {
+    String findPendingRequest(boolean includesSlowJoins, Predicate<RoomId> includesRoom) {
         requests.removeIf(request -> request.response.isDone()
                 || request.process.isStopped()
                 || !request.process.getServer().isHonest());
         return requests.stream()
+                .filter(request -> includesRoom.test(request.roomId))
                 .filter(request -> includesSlowJoins || isResponseDue(request))
                 .map(Request::description)
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Returns when a server last confirmed a request. */
-    long getLastResponseMillis() {
-        return lastResponseMillis;
+    /** Returns when a server last confirmed a request in the room. */
+    long getLastResponseMillis(RoomId roomId) {
+        return lastResponseMillis.getOrDefault(roomId, 0L);
     }
 
     /** A join that names no honest source waits minutes for a hostile one, which it cannot tell from a slow link. */
@@ -220,7 +223,9 @@ final class RandomWorkload {
                 roomId,
                 action.startsWith(Action.JOIN.name()),
                 call.get().whenComplete((result, failure) -> {
-                    lastResponseMillis = failure == null ? simulation.getNowMillis() : lastResponseMillis;
+                    if (failure == null) {
+                        lastResponseMillis.put(roomId, simulation.getNowMillis());
+                    }
                     simulation.writeTrace(
                             () -> description + " -> " + (failure == null ? result : failure.getMessage()));
                 }),
