@@ -1,0 +1,40 @@
+# Judging heals, and generating networks
+
+## Problem
+
+Real heals of 111 s and 163 s raised no violation, because the runner's bound took the slowest link. 95% of the random seeds had
+at most six servers, and nine mechanisms could each be switched off with all 300 seeds passing.
+
+## The floor
+
+Each missing event is routed along a maximum spanning tree from its holders, over the room's honest members, and the busiest direction
+of a link gives the floor. The tree is built over servers, not sites, so one rule covers one-pair heals, hostile relays, NAT and rooms that
+have no member at a transit site. A maximum flow would be lower where two links can share a gap, but P4 promises only the widest path.
+
+An await used to be exempt from the bound if it ended within 5 s of its step. Deleting the exemption alone would fail any file that waits
+70 s after a heal. So the runner now polls during such waits.
+
+## The simulator's cost
+
+All figures are from a shared 32-core machine. At 9055715, `unequal-links` and `hostile-satellite` had not finished after 400 s.
+
+| Change | Result |
+|---|---|
+| Join 16 messages of a fill into one event, shorten the waits and the timeout, and use the parallel collector (not measured apart) | 91 s and 169 s. Both time out, as on real servers. `hostile-satellite` uses 15 times the permitted bytes in 61 s |
+| Add half as many bodies again to a joined event | Joining alone had made the gap about a third too small, since an event's other fields take about half a body |
+| Cache signature results across simulated servers | Verification fell from 21 to 58% of the profile to about 1% |
+| Fork floods only among at most 32 servers; shorter fills under attack | One network of 142 servers with a fork flood had not finished in 10 minutes |
+
+37 networks without NAT then took 17.8 CPU-seconds on average, with a median of 10.9 and a maximum of 94. Before the new fetch scheduler, 29 of them
+missed the target, 7 broke P4, 12 the byte guard and 26 the delivery guard. The profile is flat: zstd has 14%, passes over links 26%, and set-up 23%.
+
+Scaling the links down with the gap was the other option. It was rejected because handshakes and heartbeats do not scale. Joining has its own
+bias: a gap has 32 times fewer events, so thresholds that count events see a smaller gap. Replay a doubtful seed without `--join-bodies`.
+
+The first generator allowed 3,000,000 deliveries a fill. Most floors were then under 2 s, and the target's 10 s hid a wrong path. It now allows 8,000,000.
+
+## TCP
+
+The plan was to replace the simulated window rule by a model of BBR. Measurement made that unnecessary: on three links, the last of one or four
+transfers ended within 12% of the kernel's time (`docs/simulator.md`). Single shares differ by up to a factor of two, in either direction.
+A bulk transfer beside hundreds of small flows was not compared.
