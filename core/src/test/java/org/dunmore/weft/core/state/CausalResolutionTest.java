@@ -98,9 +98,10 @@ class CausalResolutionTest {
     @Test
     void ignoresEveryBackdatedChangeOfRemovedModerator() {
         assertThat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 600))
-                        .filter(seed -> !survivesAttack(new Random(seed))))
+                        .filter(seed -> !survivesAttack(new Random(seed)))
+                        .count())
                 .as("failing seeds")
-                .isEmpty();
+                .isZero();
     }
 
     @Test
