@@ -10,7 +10,6 @@ final class StateResolver {
     private final FrontierMerger merger;
     private final ConflictedSet conflicts;
     private final CausalReplay causalReplay;
-    private final CandidateReplay candidateReplay;
     private final LegacyReplay legacyReplay;
 
     StateResolver(
@@ -19,7 +18,6 @@ final class StateResolver {
         this.merger = merger;
         conflicts = new ConflictedSet(graph, work);
         causalReplay = new CausalReplay(graph, conflicts, causalOrder);
-        candidateReplay = new CandidateReplay(graph, conflicts, causalOrder);
         legacyReplay = new LegacyReplay(graph, conflicts);
     }
 
@@ -39,10 +37,8 @@ final class StateResolver {
             // Oldest first, so that each rebuild can start from the states that the one before cached.
             conflicts.collectConflicts(base, oldest, i -> statesAfter.apply(elements[oldest - i]));
         }
-        if (table.isLegacy(frontier) || CandidateReplay.RULE.equals("v2.1")) {
+        if (table.isLegacy(frontier)) {
             legacyReplay.replayEvents();
-        } else if (!CandidateReplay.RULE.isEmpty()) {
-            candidateReplay.replayEvents();
         } else {
             causalReplay.replayEvents();
         }

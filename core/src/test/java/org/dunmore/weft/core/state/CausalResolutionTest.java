@@ -98,10 +98,9 @@ class CausalResolutionTest {
     @Test
     void ignoresEveryBackdatedChangeOfRemovedModerator() {
         assertThat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 600))
-                        .filter(seed -> !survivesAttack(new Random(seed)))
-                        .count())
+                        .filter(seed -> !survivesAttack(new Random(seed))))
                 .as("failing seeds")
-                .isZero();
+                .isEmpty();
     }
 
     @Test
