@@ -37,6 +37,11 @@ export class CausalReplay {
     this.rules = rules;
     this.events = new Set(events);
     this.getUnconflicted = getUnconflicted;
+    this.commonLevels = events
+      .filter((event) => event.keyIndex === table.getKeyIndex(POWER_LEVELS, ""))
+      .flatMap(({ replaced }) => (replaced && !this.events.has(replaced) ? replaced : []))
+      .sort((first, second) => first.lineageLength - second.lineageLength || compareEvents(first, second))
+      .at(-1);
   }
 
   /** Returns the partial state. */
@@ -121,7 +126,8 @@ export class CausalReplay {
 
   /** @param {number} keyIndex */
   #getCurrentEvent(keyIndex) {
-    return this.getUnconflicted(keyIndex) ?? this.#partialState.get(keyIndex);
+    const common = this.commonLevels?.keyIndex === keyIndex ? this.commonLevels : undefined;
+    return this.getUnconflicted(keyIndex) ?? this.#partialState.get(keyIndex) ?? common;
   }
 
   /** @param {StateEvent | undefined} event */

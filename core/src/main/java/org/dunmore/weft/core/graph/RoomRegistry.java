@@ -278,7 +278,7 @@ public final class RoomRegistry {
                 Event.CURRENT_FORMAT, identity.certificate().key(), sequence, cited, selectTimestamp(room, body), body);
     }
 
-    /** Resolution orders state events by timestamp, so one must be later than the event that it replaces. */
+    /** Timestamps order concurrent state events, so one should not lose where the event that it replaces would win. */
     private long selectTimestamp(Room room, EventBody body) {
         long now = wallClock.getAsLong();
         String stateKey = body.stateKey();

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.dunmore.weft.core.auth.StateKeyTable;
 
@@ -24,6 +25,9 @@ final class CausalReplay {
     /** Keeps the queue operations linear in the events, however often a sender is demoted. */
     private static final int MAX_DEFERRALS = 4;
 
+    private static final Comparator<StateEvent> LINEAGE_ORDER =
+            Comparator.comparingInt(StateEvent::getLineageLength).thenComparing(EventOrder::compareTimestampAndId);
+
     private final AuthGraph graph;
     private final ConflictedSet conflicts;
     private final CausalOrder causalOrder;
@@ -35,6 +39,9 @@ final class CausalReplay {
 
     /** By the index of a rejected event: an older event of its lineage, with only rejected events between them. */
     private int[] fallbacks = new int[0];
+
+    /** The latest power levels event that the input states share. It is read until another is written. */
+    private int commonLevels;
 
     /** @param affectsPower whether another power event may read the key of {@code event} */
     private record QueueEntry(StateEvent event, boolean affectsPower, long rank, int deferralCount)
@@ -59,6 +66,7 @@ final class CausalReplay {
 
     /** Builds the partial state of {@link #conflicts}. */
     void replayEvents() {
+        commonLevels = findCommonLevels();
         replayPowerEvents();
         for (int i = 0; i < conflicts.events.size(); i++) {
             int index = conflicts.events.getInt(i);
@@ -72,6 +80,22 @@ final class CausalReplay {
             visitEvent(event.index, false);
         }
         writtenEvents.releasePasts();
+    }
+
+    private int findCommonLevels() {
+        StateEvent latest = null;
+        for (int i = 0; i < conflicts.events.size(); i++) {
+            int index = conflicts.events.getInt(i);
+            StateEvent replaced = graph.getKeyIndex(index) == StateKeyTable.POWER_LEVELS_INDEX
+                    ? graph.getEvent(index).replaced
+                    : null;
+            if (replaced != null
+                    && !conflicts.hasFlag(replaced.index, ConflictedSet.FULL_CONFLICTED)
+                    && (latest == null || LINEAGE_ORDER.compare(replaced, latest) > 0)) {
+                latest = replaced;
+            }
+        }
+        return AuthGraph.getIndex(latest);
     }
 
     private void replayPowerEvents() {
@@ -172,7 +196,8 @@ final class CausalReplay {
 
     private int getCurrentEvent(int keyIndex) {
         int unconflictedEvent = conflicts.getUnconflictedEvent(keyIndex);
-        return unconflictedEvent != NONE ? unconflictedEvent : conflicts.getPartialEvent(keyIndex);
+        int currentEvent = unconflictedEvent != NONE ? unconflictedEvent : conflicts.getPartialEvent(keyIndex);
+        return currentEvent == NONE && keyIndex == StateKeyTable.POWER_LEVELS_INDEX ? commonLevels : currentEvent;
     }
 
     /** Returns the first event of the lineage of {@code startIndex} that is not rejected, with path compression. */

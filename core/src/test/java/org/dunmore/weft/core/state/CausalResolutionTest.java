@@ -78,6 +78,19 @@ class CausalResolutionTest {
     }
 
     @Test
+    void ranksSenderByDemotionThatEveryStateShares() {
+        int promoted = setModeratorLevel(100);
+        setModeratorLevel(50);
+        int base = room.acceptEvent(createBody(MODERATOR, EventTypes.POWER_LEVELS, "", formatLevels(50, 1)));
+        int removed = room.acceptEvent(createBody(ADMIN, EventTypes.POWER_LEVELS, "", formatLevels(0, 0)));
+        room.frontier = promoted;
+        room.clockMillis = 0;
+        room.mergeBranches(base, room.acceptEvent(createBody(MODERATOR, EventTypes.JOIN_RULES, "", "{}")));
+        room.mergeBranches(removed, setTopic(MODERATOR));
+        assertThat(room.getState().getJoinRule()).isEqualTo("public");
+    }
+
+    @Test
     void keepsVerdictOfLegacyJoinButNotItsStateReset() {
         room = createRoom(Event.LEGACY_FORMAT);
         int base = room.frontier;

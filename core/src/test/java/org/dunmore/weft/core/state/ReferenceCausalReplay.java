@@ -23,11 +23,20 @@ final class ReferenceCausalReplay {
     private final Set<ReferenceEvent> decided = new HashSet<>();
     private final Set<ReferenceEvent> rejected = new HashSet<>();
     private final List<ReferenceEvent> written = new ArrayList<>();
+    private final ReferenceEvent commonLevels;
 
     ReferenceCausalReplay(Collection<ReferenceEvent> fullSet, Map<String, ReferenceEvent> unconflicted) {
         this.fullSet = new LinkedHashSet<>(fullSet);
         this.unconflicted = unconflicted;
         state = new TreeMap<>(unconflicted);
+        commonLevels = fullSet.stream()
+                .filter(event -> event.key.equals(ReferenceRules.POWER_LEVELS))
+                .map(ReferenceEvent::getReplacedEvent)
+                .filter(event -> event != null && !fullSet.contains(event))
+                .max(ReferenceResolver.orderDescending(
+                        event -> -Stream.iterate(event, Objects::nonNull, ReferenceEvent::getReplacedEvent)
+                                .count()))
+                .orElse(null);
     }
 
     Map<String, ReferenceEvent> replayEvents() {
@@ -54,7 +63,7 @@ final class ReferenceCausalReplay {
         rejected.retainAll(decided);
         ReferenceResolver.sortByMainline(
                         fullSet.stream().filter(event -> !event.isPowerEvent()).toList(),
-                        state.get(ReferenceRules.POWER_LEVELS))
+                        getCurrentEvent(ReferenceRules.POWER_LEVELS))
                 .forEach(event -> visitEvent(event, false));
         return state;
     }
@@ -92,11 +101,15 @@ final class ReferenceCausalReplay {
         }
     }
 
+    private ReferenceEvent getCurrentEvent(String key) {
+        return state.getOrDefault(key, key.equals(ReferenceRules.POWER_LEVELS) ? commonLevels : null);
+    }
+
     private ReferenceRules readRules(ReferenceEvent event) {
         Map<String, ReferenceEvent> authState = new HashMap<>();
         for (String key : event.selectAuthKeys()) {
             ReferenceEvent own = findReadableEvent(event.authEvents.get(key), event);
-            ReferenceEvent candidate = findReadableEvent(state.get(key), event);
+            ReferenceEvent candidate = findReadableEvent(getCurrentEvent(key), event);
             authState.compute(
                     key,
                     (_, _) ->

@@ -3,7 +3,6 @@ package org.dunmore.weft.server.client.timeline;
 import static java.util.Objects.requireNonNull;
 
 import java.util.stream.IntStream;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -16,11 +15,11 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
 final class MessageIndex {
@@ -157,26 +156,10 @@ final class MessageIndex {
     }
 
     private int findThreadRoot(EventBody body) {
-        if (!hasNestedObject(body.content())) {
-            return -1;
-        }
-        JsonNode relation = Contents.parseContent(body).path("m.relates_to");
-        try {
-            return relation.path("rel_type").stringValue("").equals("m.thread")
-                    ? room.findPosition(EventId.parse(relation.path("event_id").stringValue("")))
-                    : -1;
-        } catch (MalformedDataException e) {
-            return -1;
-        }
-    }
-
-    private static boolean hasNestedObject(byte[] content) {
-        for (int index = 1; index < content.length; index++) {
-            if (content[index] == '{') {
-                return true;
-            }
-        }
-        return false;
+        Relation relation = Relation.fromBody(body);
+        return relation != null && relation.type().equals(Relation.THREAD)
+                ? room.findPosition(relation.parentId())
+                : -1;
     }
 
     private static long hashSeal(@Nullable StateEvent event) {

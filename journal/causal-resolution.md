@@ -1,0 +1,60 @@
+# State resolution that respects causality
+
+## Problem
+
+On real servers a heal undid a ban whose author was later demoted, a join of a room that was later closed, and any change with an early
+timestamp. The other side had only changed a display name. v2.1 replays power events first and the rest by timestamp, so an event is
+checked against its own descendants and overwritten by its own ancestors.
+
+## Options
+
+The first two are in the commit "Add the two candidate amendments of state resolution" (`-Dweft.replay=skip-descendants|past-first`).
+The *attack* is `CausalResolutionTest`'s: a banned or demoted moderator writes 20 events with random parents, timestamps and formats,
+and wins if the state changes at all. Every rule passes the seven public vectors.
+
+| Rule | The three faults | Attack wins, of 600 | A concurrent ban beats acts that a creator cites | A change survives its cancelled replacement |
+|---|---|---|---|---|
+| v2.1 | Present | 600 | Yes | No |
+| Read the last accepted non-descendant, and overwrite no descendant | Fixed | 491 | Yes | No |
+| Replay each power event's causal past first, and overwrite no descendant | Fixed | 182 | No | No |
+| Chosen (docs/resolution.md) | Fixed | 0 | Yes | Yes |
+
+The chosen rule takes its reads from the first and part of its order from the second:
+
+- In v2.1's topological sort a ban waits for its lowest-ranked auth event, and its target can backdate past that. So a power event pulls
+  its auth chain forward, but not its whole past. Events that no power event reads go last, so that they pull nothing ahead of a ban.
+- A read follows the lineage of the current value, not the list of accepted values. A lineage is a causal chain, so the search is logarithmic.
+- A rejected event falls back to the one it replaced. v2.1 reads rejected auth events, which admits a join on a cancelled invite.
+
+Wrong guess: that 600 seeds were enough. Of 100,000, the attack won 22. A demotion that every input state shared was outside the
+conflicted set, so an older event kept its rank. The replay now starts from the latest shared power levels. It then won 0 of 200,000.
+
+## Old events
+
+Verdicts must not change, so the event's format selects the rule. That alone lets a hostile server write a format 1 event that cites
+a ban and a fork for which v2.1 drops it; that event is then the whole frontier. Nothing distinguishes it from honest old history.
+So a frontier with a legacy event is resolved from its whole past. The price is that an upgrade also restores what old heals undid.
+Rejected on paper: a checkpoint event from each server at its upgrade, which makes a frontier of 400 elements.
+
+## Cost
+
+CPU ms on a shared 32-core machine at load 9 to 16; differences under 30% are noise. `StateBenchmark`, three runs:
+
+| Version | Resolve sides, `5,16,1` | Resolve sides, `15,1000,50` |
+|---|---|---|
+| v2.1 | 20–29 | 28–53 |
+| Ancestry from cached pasts, filtered by index and logical time | 84–91 | 1,579–1,727 |
+| Search a lineage from its old end | 82–98 | 539–959 |
+| Try a landmark ancestor's past first (blocks of 256: 254–347; of 4,096: 171–296) | 41–72 | 149–260 |
+
+Ingest took 260–290 against 255–266 at 5% state changes, and 1,479–2,180 against 1,026–1,366 at 15%.
+
+Floods of 10,000 forks with 20 resolutions, the last four of five runs, before the landmarks:
+
+| Forks | v2.1 | Causal |
+|---|---|---|
+| One base, random timestamps | 93–99 | 71–102 |
+| Random bases | 927–1,190 | 629–1,089 |
+| By a banned user | 84–144 | 105–143 |
+| Of power levels | 130–154 | 102–168 |
+| Of 3,000 keys, random bases | 727–762 | 813–954 |
