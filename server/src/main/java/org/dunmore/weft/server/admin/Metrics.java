@@ -5,13 +5,18 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.GroupCommitter;
@@ -47,6 +52,7 @@ final class Metrics {
                 rooms.stream()
                         .mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount())
                         .sum());
+        addSourceRates(rooms.stream().flatMap(room -> node.getSourceStatuses(room.getId()).stream()));
         addGauge("peers_known", "Other servers of the federation", peers.size());
         addGauge(
                 "peers_connected",
@@ -108,6 +114,24 @@ final class Metrics {
                 .dataPoint(
                         GaugeDataPointSnapshot.builder().value((double) value).build())
                 .build());
+    }
+
+    private void addSourceRates(Stream<SourceStatus> sources) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("weft_catch_up_bytes_per_second")
+                .help("The rate of running catch-ups, by source and by the reason for its choice");
+        sources.collect(Collectors.groupingBy(
+                        source -> Labels.of(
+                                "source",
+                                source.serverName(),
+                                "reason",
+                                source.reason().name().toLowerCase(Locale.ROOT)),
+                        Collectors.summingLong(SourceStatus::bytesPerSecond)))
+                .forEach((labels, rate) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(labels)
+                        .value(rate.doubleValue())
+                        .build()));
+        snapshots.metricSnapshot(gauge.build());
     }
 
     private void addCounter(String name, String help, Number value) {

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
@@ -18,7 +19,9 @@ import org.dunmore.weft.federation.wire.Descriptor;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The content of the status page and of {@code GET /status}. docs/admin-api.md defines the fields. */
@@ -38,6 +41,8 @@ public record ServerStatus(
         List<ThrottleRow> throttles) {
     public static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .build();
 
     private static final int MAX_NAME_LENGTH = 80;
@@ -63,7 +68,7 @@ public record ServerStatus(
                 new TreeMap<>(context.transport().otherWireFormats),
                 describeRecovery(node.getRecovery().getStatus()),
                 peers.stream()
-                        .map(peer -> describePeer(peer, sample))
+                        .map(peer -> describePeer(peer, sample, node))
                         .sorted(Comparator.comparing(PeerRow::name))
                         .toList(),
                 node.getRooms().getRooms().stream()
@@ -94,12 +99,13 @@ public record ServerStatus(
                 status.incompleteRoomCount());
     }
 
-    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample) {
+    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, Node node) {
         Descriptor descriptor = peer.descriptor();
         return new PeerRow(
                 peer.name(),
                 peer.connected(),
                 sample.reachable().contains(peer.name()),
+                node.getRelays().findRelayName(peer.name()),
                 peer.roundTripMillis() < 0 ? null : peer.roundTripMillis(),
                 sample.unreachableSince().get(peer.name()),
                 descriptor == null ? List.of() : descriptor.addresses(),
@@ -116,7 +122,8 @@ public record ServerStatus(
                 room.getChains().getTips().size(),
                 status.pendingEventCount(),
                 status.memberServers().size(),
-                status.unreachableSince().size());
+                status.unreachableSince().size(),
+                node.getSourceStatuses(room.getId()));
     }
 
     /** What this server knows of a loss of its own data. */
@@ -132,6 +139,7 @@ public record ServerStatus(
             String name,
             boolean connected,
             boolean reachable,
+            @Nullable String relay,
             @Nullable Integer roundTripMs,
             @Nullable Long unreachableSince,
             List<String> addresses,
@@ -146,7 +154,8 @@ public record ServerStatus(
             int tipCount,
             int pendingEventCount,
             int serverCount,
-            int unreachableServerCount) {}
+            int unreachableServerCount,
+            List<SourceStatus> sources) {}
 
     /** A peer that this server delays, in one room or, if {@code roomId} is null, in all. */
     public record ThrottleRow(String serverName, @Nullable String roomId, String evidence) {}

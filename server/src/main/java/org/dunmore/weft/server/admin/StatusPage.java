@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
 import org.dunmore.weft.server.http.Response;
@@ -97,10 +98,11 @@ final class StatusPage {
                                 ? "<span class=warning>unknown</span>"
                                 : "<span class=good>none known</span>")
                 : Html.format(
-                        "<progress value={} max={}></progress> {} events to fetch",
+                        "<progress value={} max={}></progress> {} to fetch{}",
                         room.eventCount(),
                         (long) room.eventCount() + room.pendingEventCount(),
-                        room.pendingEventCount());
+                        Html.formatCount(room.pendingEventCount(), "event"),
+                        Html.join(room.sources().stream().map(StatusPage::describeSource)));
         return List.of(
                 Html.format("<a href=\"/rooms/{}\"><bdi>{}</bdi></a>", room.roomId(), room.name()),
                 room.eventCount(),
@@ -118,7 +120,26 @@ final class StatusPage {
                 peer.addresses().isEmpty() ? "none (dials out)" : String.join(", ", peer.addresses()));
     }
 
+    private static Html describeSource(SourceStatus source) {
+        String reason = switch (source.reason()) {
+            case TREE -> "a neighbor in the room's tree";
+            case JOIN -> "a local user is joining";
+            case OFFER -> "it offered an event";
+            case STALLED_SOURCE -> "no other source is delivering";
+            case SLOW_SOURCE -> "the previous source was too slow";
+            case UNUSED_LINK -> "its link was unused and may be faster";
+        };
+        return Html.format(
+                "<br>from {} at {} kbit/s: {}",
+                source.serverName(),
+                source.bytesPerSecond() * Byte.SIZE / 1000,
+                reason);
+    }
+
     private static Html describeLink(PeerRow peer, long nowMillis) {
+        if (peer.connected() && peer.relay() != null) {
+            return Html.format("<span class=good>connected through {}</span>", peer.relay());
+        }
         if (peer.reachable()) {
             return Html.format("<span class=good>{}</span>", peer.connected() ? "connected" : "reached through others");
         }
