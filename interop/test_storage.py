@@ -94,9 +94,12 @@ class StorageTest(ClusterTestCase):
         expected_bodies = {key: content["body"] for key, content in sent.items() if key not in redacted_ids}
         for bodies in (map_bodies(history), clients[0].rooms[room_id].map_bodies()):
             self.assertEqual({key: body for key, body in bodies.items() if key in sent}, expected_bodies)
+        expected_contents = sent | dict.fromkeys(redacted_ids, {})
         for server in range(self.server_count):
-            exported = self.export_contents(server, room_id)
-            self.assertEqual([key for key, content in sent.items() if exported.get(key) != content], [])
+            wait_until(
+                f"server {server} exports all content but the redacted",
+                lambda: expected_contents.items() <= self.export_contents(server, room_id).items(),
+            )
 
     def test_server_that_was_removed_inside_a_gap_gets_nothing_after_its_removal(self):
         generator = random.Random(SEED)

@@ -45,4 +45,5 @@ server's files and a backup. After `weft erase` of that topic (0.7 s for 8,076 e
 ## Wrong guesses
 
 - The first queue of redactions was per room. One member's flood would have delayed every other erasure there, so it is per origin.
+- Erasure events first had binary content. That broke a test which, as any reader of exports may, parses all content as JSON.
 - The first simulator test meant to cover received blocks, but its gap stored none that held the text. Only its assertion that the text was there beforehand showed that.

@@ -68,7 +68,7 @@ function decodeEventLine(line) {
     /** Null unless `content` is only the remnant. */
     erasedHash: line.erasure ? contentHash : null,
     /** Null unless this is an erasure event. */
-    proofs: sender === "" && type === ERASURE ? decodeProofs(content) : null,
+    proofs: sender === "" && type === ERASURE ? decodeProofs(text) : null,
     /** Null without a signature. */
     isSignatureValid: line.signature === null ? null : verifySignature(originKey, id, line.signature),
     verdict: line.verdict,

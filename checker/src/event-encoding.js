@@ -1,5 +1,6 @@
 // The canonical event encoding of docs/protocol.md.
 import { isUtf8 } from "node:buffer";
+import { parseValidContent } from "./content.js";
 import { hasRemnant } from "./erasure.js";
 import { ZERO_ID } from "./identifiers.js";
 import { ExportError } from "./report.js";
@@ -120,8 +121,11 @@ export function decodeEvent(bytes) {
   };
 }
 
-/** The proofs in the content of an erasure event. Malformed content has none. @param {Buffer} content */
-export function decodeProofs(content) {
+/** The proofs in the content of an erasure event. Malformed content has none. @param {string | null} text */
+export function decodeProofs(text) {
+  const base64 = parseValidContent(text)?.proofs;
+  const content = Buffer.from(typeof base64 === "string" ? base64 : "", "base64");
+  if (content.toString("base64") !== base64) return [];
   const reader = new FieldReader(content);
   try {
     const proofs = Array.from({ length: reader.readVarint("proof count", MAX_PROOFS) }, () => ({

@@ -13,7 +13,8 @@ function createErasureRecord(signerIndex) {
   const redaction = builder.addEvent(CREATOR, "m.room.redaction", { redacts: target.eventId });
   const signedBytes = Buffer.concat([Buffer.from("weft erasure v1\0"), target.id]);
   const signature = sign(null, signedBytes, builder.servers[signerIndex].keys.privateKey);
-  const contentBytes = Buffer.concat([Buffer.of(1), target.id, signature, Buffer.of(0)]);
+  const proofs = Buffer.concat([Buffer.of(1), target.id, signature, Buffer.of(0)]).toString("base64");
+  const contentBytes = Buffer.from(JSON.stringify({ proofs }));
   const erasure = builder.addMerge(1, [redaction], { type: "org.dunmore.weft.erasure", contentBytes });
 
   const record = createEmptyRecord(builder);

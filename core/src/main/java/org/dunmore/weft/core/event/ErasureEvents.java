@@ -1,15 +1,21 @@
 package org.dunmore.weft.core.event;
 
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The content of an erasure event, which carries {@link ErasureProof}s to the servers that hold their targets. */
 public final class ErasureEvents {
     /** This many proofs with certificates fit in one event. */
     public static final int MAX_PROOFS = 32;
+
+    /** The content property that holds the encoded proofs, in base64. */
+    private static final String PROOFS = "proofs";
 
     private ErasureEvents() {}
 
@@ -18,18 +24,25 @@ public final class ErasureEvents {
             entry.getKey().write(writer);
             entry.getValue().write(writer);
         });
-        return new EventBody("", EventTypes.ERASURE, null, content.toByteArray());
+        return new EventBody(
+                "", EventTypes.ERASURE, null, Json.MAPPER.writeValueAsBytes(Map.of(PROOFS, content.toByteArray())));
     }
 
     /** Returns the unverified proofs with their targets. Malformed content has none. */
     public static List<Map.Entry<EventId, ErasureProof>> readProofs(EventBody body) {
+        ObjectNode object = Json.parseObject(body.content());
+        String text = object == null ? "" : object.path(PROOFS).stringValue("");
         try {
-            ByteReader content = new ByteReader(body.content());
+            byte[] bytes = Base64.getDecoder().decode(text);
+            if (!Base64.getEncoder().encodeToString(bytes).equals(text)) {
+                return List.of();
+            }
+            ByteReader content = new ByteReader(bytes);
             List<Map.Entry<EventId, ErasureProof>> proofs = content.readList(
                     MAX_PROOFS, "proof count", reader -> Map.entry(EventId.read(reader), ErasureProof.read(reader)));
             content.requireEnd();
             return proofs;
-        } catch (MalformedDataException e) {
+        } catch (MalformedDataException | IllegalArgumentException e) {
             return List.of();
         }
     }
