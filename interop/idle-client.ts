@@ -3,7 +3,8 @@
 import { setTimeout } from "node:timers/promises";
 import { ClientEvent, createClient, SyncState } from "matrix-js-sdk";
 
-const IDLE_MILLIS = 3000;
+const SYNC_COUNT = 10;
+const IDLE_MILLIS = 2000;
 
 // The SDK logs through the console, and standard output carries the report.
 console.log = console.debug = console.info = console.warn = () => {};
@@ -16,13 +17,15 @@ const fetchFn: typeof fetch = (url, options) => {
 };
 const client = createClient({ baseUrl, userId, deviceId, accessToken, fetchFn });
 await client.initRustCrypto({ useIndexedDB: false });
-await new Promise<void>((resolve) => {
-  client.on(ClientEvent.Sync, (state) => state === SyncState.Syncing && resolve());
-  client.startClient({ threadSupport: true, lazyLoadMembers: true });
-});
+const waitForSync = (): Promise<void> =>
+  new Promise((resolve) => client.on(ClientEvent.Sync, (state) => state === SyncState.Syncing && resolve()));
+client.setMaxListeners(0);
+await Promise.all([waitForSync(), client.startClient({ threadSupport: true, lazyLoadMembers: true })]);
 await client.getCrypto()?.userHasCrossSigningKeys();
 // Each sync response makes the cryptography module send its pending requests.
-await client.setRoomTag(client.getRooms()[0]?.roomId ?? "", "m.favourite");
+for (let order = 0; order < SYNC_COUNT; order++) {
+  await Promise.all([waitForSync(), client.setRoomTag(client.getRooms()[0]?.roomId ?? "", "m.favourite", { order })]);
+}
 await setTimeout(IDLE_MILLIS);
 
 const messages = client

@@ -8,7 +8,9 @@ from pathlib import Path
 from cluster_case import ClusterTestCase
 
 SCRIPT = Path(__file__).resolve().parent / "dist" / "idle-client.js"
-MAX_REQUESTS_PER_PATH = 5
+MAX_REQUESTS_PER_PATH = 4
+# The script causes 10 sync responses, by changing a tag.
+MAX_SYNC_COUNT = 14
 
 
 class IdleClientTest(ClusterTestCase):
@@ -25,7 +27,8 @@ class IdleClientTest(ClusterTestCase):
         command = ["node", SCRIPT, reader.url, reader.user_id, device_id, reader.token]
         report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=60).stdout)
 
-        counts = Counter(report["requestPaths"])
+        counts = Counter(path for path in report["requestPaths"] if "/tags/" not in path)
+        self.assertLessEqual(counts.pop("/_matrix/client/v3/sync"), MAX_SYNC_COUNT)
         self.assertIn("/_matrix/client/v3/keys/query", counts)
         self.assertLessEqual(max(counts.values()), MAX_REQUESTS_PER_PATH, counts)
         self.assertIn({"body": "plain", "notify": True, "highlight": False}, report["alerts"])
