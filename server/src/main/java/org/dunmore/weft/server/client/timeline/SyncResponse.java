@@ -12,6 +12,9 @@ final class SyncResponse {
     /** The usual size of the JSON around the events of a room, and around the rooms. */
     private static final int ENVELOPE_BYTES = 256;
 
+    /** An absent count means 0, after which Element uploads this many keys again, although the server discards them. */
+    private static final int ONE_TIME_KEY_COUNT = 50;
+
     /** Most bytes of a backlog are in chunks, which do not pass through the buffer. */
     private static final int MAX_BACKLOG_BUFFER_BYTES = 16 << 10;
 
@@ -48,6 +51,9 @@ final class SyncResponse {
                                 byteCount + byteCount / 64, hasBacklog ? MAX_BACKLOG_BUFFER_BYTES : Integer.MAX_VALUE));
         JsonOutput output = syncOutput.getJson().beginObject();
         output.writeString("next_batch", tokenText).writeEvents("account_data", accountData);
+        output.beginObject("device_one_time_keys_count")
+                .writeNumber("signed_curve25519", ONE_TIME_KEY_COUNT)
+                .endObject();
         output.beginObject("rooms").beginObject("join");
         joinedRooms.forEach(update -> update.write(syncOutput));
         output.endObject().beginObject("leave");

@@ -1,0 +1,52 @@
+# Fair shares for clients
+
+## Problem
+
+Handlers ran in order of arrival, and a full buffer refused whoever came next. `interop/benchmark_overload.py` on 9055715, one run of each load:
+
+| Load | Another user's requests |
+|---|---|
+| Long polls with large filters; 3,000 concurrent `/state` | The server exited |
+| Unfinished uploads; unread responses | 42 and 4 errors, starting with 429 |
+| 3,000 concurrent `/messages` | A send took 33.7 s |
+| 1,000 concurrent `/publicRooms`; large JSON bodies | A send timed out after 60 s |
+| Bodies in chunks of one byte, without a login | A send took 35.1 s |
+
+docs/overload.md has the design and its figures. All runs shared a busy host, and the versions were not run alternately.
+
+## Steps
+
+Each row gives the slowest send of single runs. The changes within one row were not measured apart.
+
+| Step | Long polls, ms | Uploads, ms | Large JSON, ms | Small chunks, ms |
+|---|---|---|---|---|
+| `FairScheduler`, `FairPool` and deferred decoding, with turns of 12 ms | 3,529–9,011 | 287–1,027 | 346–1,191 | 997–1,599 |
+| Up to 1,024 accepts a poll; idle accounts kept; a limit on small chunks | 260–289 | 267–284 | 224 | 214 |
+| Turns of 6 ms; packed filter lists; a margin of an eighth for evictions | 267 (median from 62 to 28) | 260 | 158 | 60 |
+| Reads of at most 16 KiB, whose gain is within the noise | 182–258 | 129–275 | 123–150 | 212 |
+
+**Wrong guess.** I took the stalls of the first row for garbage collection or lost packets. Stack samples showed a loop that went on serving
+established connections. Raising `maxMessagesPerRead` on the listener had had no effect; the stalls ended with `respectMaybeMoreData(false)`. From that I infer that Netty's epoll
+listener otherwise stops after one accept.
+
+**Dropping an idle client's account** looked free, since an account banks no credit. But it returns at the virtual time, which then never advances while several
+clients send one request at a time, and a client with two tasks starves. Accounts now stay until the queue is empty (`FairSchedulerTest`).
+
+What remains are full collections of 60 to 160 ms, caused by promoted request bodies, and the first burst of connections on a cold JVM.
+
+## Choices
+
+| Option | Assessment |
+|---|---|
+| A fixed quota for each address | Restricts a camp behind one NAT. A request is instead attributed to its user once its head is decoded |
+| Always evict to admit the newcomer | Equal clients on slow links would abort each other's responses without end. Only a clearly larger holder is evicted |
+| A CPU rate limit for each user | Would slow one user's catch-up on an idle server. Only the time beyond 10 ms in one task is rate-limited |
+| Queue all input before decoding | Behind a proxy, each new request would wait with the anonymous input of that address. The first 8 KiB are decoded at once |
+| Trust `X-Forwarded-For` from loopback by default | A proxy that does not set the header would let clients forge it. It is a setting |
+| Charge a name change to the write limit | One change in 1,000 rooms would block the user's messages for 90 s. It has its own bucket |
+
+## Idle clients
+
+With matrix-js-sdk 43.0.0 and Rust cryptography, 9055715 got 2,686 key queries during 12 syncs, and now gets 2. Version 37.5.0, which the tests pin, repeats the query only
+once a sync, so the first form of `test_idle_client` missed the fault; it now causes ten syncs. Version 43 also uploaded keys 7 times, because `/sync` had no
+`device_one_time_keys_count`.
