@@ -67,16 +67,18 @@ public record Gap(
 
     /** Returns the limit on the bytes across a healed cut, both ways. */
     public double getPermittedBytes() {
-        return computePermittedBytes(straddlingRoomCount, liveEventCount);
+        return computePermittedBytes(getCopyBytes(), straddlingRoomCount, liveEventCount);
     }
 
-    /** Returns the limit on the bytes over the link of {@code direction}, both ways. */
+    /** Returns the limit on the bytes over the link of {@code direction}, both ways. NAT can force several copies. */
     public double getPermittedBytes(int direction) {
-        return computePermittedBytes(linkLoads.get(direction).roomCount, linkLoads.get(direction).liveEventCount);
+        long copyBytes = Math.max(getCopyBytes(), getCopyBytes(direction) + getCopyBytes(direction ^ 1));
+        return computePermittedBytes(
+                copyBytes, linkLoads.get(direction).roomCount, linkLoads.get(direction).liveEventCount);
     }
 
-    private double computePermittedBytes(int roomCount, long eventCount) {
-        return PERMITTED_COPIES * getCopyBytes()
+    private static double computePermittedBytes(long copyBytes, int roomCount, long eventCount) {
+        return PERMITTED_COPIES * copyBytes
                 + PERMITTED_BYTES_PER_ROOM * roomCount
                 + PERMITTED_BYTES_PER_LIVE_EVENT * eventCount;
     }
