@@ -1,16 +1,20 @@
 /** @import { ApiError } from "./api.js" */
+/** @import { Room } from "./room.js" */
 import { callApi, encodePath, requireApiError, sleepMillis } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { RETRY_MILLIS } from "./task.js";
 
 /** A join waits until the server has the room's history. The request is repeated after this long without a response. */
 const JOIN_TIMEOUT_MILLIS = 300_000;
+/** The sync never delivers a room from which the user was removed at once. */
+const SYNC_TIMEOUT_MILLIS = 30_000;
 
 /**
  * @typedef {object} PendingJoin
  * @property {string} address a room ID or an alias
  * @property {string} name
  * @property {number} startMillis
+ * @property {{roomId: string, deadlineMillis: number}} [confirmation]
  * @property {ApiError} [failure]
  */
 
@@ -18,6 +22,21 @@ const JOIN_TIMEOUT_MILLIS = 300_000;
 export class Joins {
   /** @type {Map<string, PendingJoin>} */
   entriesByAddress = new Map();
+  #rooms;
+
+  /** @param {Map<string, Room>} rooms */
+  constructor(rooms) {
+    this.#rooms = rooms;
+  }
+
+  /** A confirmed join stays listed until the sync has its room, so that its invite does not reappear meanwhile. */
+  removeFinishedEntries() {
+    for (const { address, confirmation } of this.entriesByAddress.values()) {
+      if (!confirmation) continue;
+      const isSynced = this.#rooms.get(confirmation.roomId)?.section === "join";
+      if (isSynced || Date.now() > confirmation.deadlineMillis) this.removeEntry(address);
+    }
+  }
 
   /** @param {string} address */
   isJoining(address) {
@@ -48,7 +67,7 @@ export class Joins {
       try {
         const path = encodePath`/join/${address}?via=${serverName}`;
         const response = await callApi("POST", path, {}, { idleTimeoutMillis: JOIN_TIMEOUT_MILLIS });
-        this.removeEntry(address);
+        entry.confirmation = { roomId: response.room_id, deadlineMillis: Date.now() + SYNC_TIMEOUT_MILLIS };
         return response.room_id;
       } catch (error) {
         const failure = requireApiError(error);

@@ -15,7 +15,7 @@ const SAVE_INTERVAL_MILLIS = 5000;
 class Store {
   rooms = new Map(loadRooms().map((room) => [room.id, room]));
   outbox = new Outbox(this.rooms);
-  joins = new Joins();
+  joins = new Joins(this.rooms);
   sync = new SyncLoop();
   hasSynced = false;
   /** @type {Record<string, unknown>} the content of m.direct: the IDs of the direct rooms with each user */
@@ -66,6 +66,7 @@ class Store {
 
   /** Call it after each render, when the timeline's viewport is known. */
   startRequests() {
+    this.joins.removeFinishedEntries();
     this.outbox.startRequests();
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
