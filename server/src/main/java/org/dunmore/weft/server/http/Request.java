@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.codec.Utf8;
@@ -34,6 +35,7 @@ public final class Request {
     private Map<String, String> pathParameters = Map.of();
     private Runnable disconnectListener = () -> {};
     private Runnable changeListener = () -> {};
+    private @Nullable String tokenHash;
     private int retainedBytes;
     private Executor executor = Runnable::run;
 
@@ -116,6 +118,14 @@ public final class Request {
             throw new MatrixException(401, "M_MISSING_TOKEN", "the request has no access token");
         }
         return token;
+    }
+
+    /** Returns the result of {@code hashFunction} for {@link #getAccessToken}. Only the first call computes it. */
+    public String getTokenHash(UnaryOperator<String> hashFunction) {
+        if (tokenHash == null) {
+            tokenHash = hashFunction.apply(getAccessToken());
+        }
+        return tokenHash;
     }
 
     /** Returns the coding for a large response to this request. */

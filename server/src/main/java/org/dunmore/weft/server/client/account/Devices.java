@@ -42,7 +42,7 @@ public final class Devices {
 
     /** Returns the session of the request's access token, or throws {@link MatrixException}. */
     Session authenticateRequest(Request request) {
-        return getSession(Secrets.hashToken(request.getAccessToken()));
+        return getSession(request.getTokenHash(Secrets::hashToken));
     }
 
     /** Returns the session of the access token with {@code tokenHash}, or throws {@link MatrixException}. */
