@@ -34,3 +34,9 @@ removals by adding the log event by event to the announced tips, where productio
 
 I expected failures, and 6,000 seeds had none. To see that the check can fail, I served a removed server the past of the room's last state event, which the former check permitted by definition:
 48 of 300 seeds failed.
+
+## Signatures at a removal
+
+A change of timing then made `RemovalDuringCatchUpTest` fail: a kick traveled in one pack with 4,095 later messages, the pack kept only the last signature, and the only member in contact could not prove the kick.
+Keeping signatures at every state event had been rejected for its cost in a heal. `PackBuilder` now keeps them only at a leave or ban of a server that is not joined, which is rare and needs no resolution.
+The exemption remains for a join that resolution drops, and for a kick whose past is not a prefix of the sender's log.

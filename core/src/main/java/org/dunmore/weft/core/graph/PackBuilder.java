@@ -154,12 +154,17 @@ public final class PackBuilder {
         int[] externalPositions = externalSet.toIntArray();
 
         BitSet extended = new BitSet(events.size());
+        // The chains' signatures at a removal are kept, because the removed server may not read the later ones.
+        int removalIndex = -1;
         for (int index = 0; index < events.size(); index++) {
             int previousIndex = events.get(index).getSequence() > 1
                     ? entryIndexOf.applyAsInt(parentPositions.get(index)[0])
                     : -1;
-            if (previousIndex >= 0) {
+            if (previousIndex > removalIndex) {
                 extended.set(previousIndex);
+            }
+            if (events.get(index).isState() && room.getServers().mayBeRemoval(events.get(index))) {
+                removalIndex = index;
             }
         }
 

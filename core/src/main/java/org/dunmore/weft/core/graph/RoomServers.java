@@ -1,16 +1,21 @@
 package org.dunmore.weft.core.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Which servers have users in a room, by its current state. Updated by difference on each call. */
 public final class RoomServers {
@@ -52,6 +57,20 @@ public final class RoomServers {
             }
         });
         return removalPosition[0];
+    }
+
+    /** Returns whether {@code event} is a leave or ban of a server that was not joined at the last count. It resolves no state. */
+    boolean mayBeRemoval(StoredEvent event) {
+        EventBody body = event.getBody();
+        if (!event.isAccepted()
+                || !body.type().equals(EventTypes.MEMBER)
+                || joinedCounts.containsKey(Identifiers.getServerName(requireNonNull(body.stateKey())))) {
+            return false;
+        }
+        ObjectNode content = Json.parseObject(body.content());
+        Membership membership = Membership.parse(
+                content == null ? "" : content.path("membership").stringValue(""));
+        return membership == Membership.LEAVE || membership == Membership.BAN;
     }
 
     static boolean hasJoinedUser(RoomState state, String serverName) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,7 +14,8 @@ class RemovalTest {
     private static final int REMOVED_INDEX = SERVER_COUNT - 1;
 
     /**
-     * Only the writer of the kick and server 1 see its past live. The others get it in one pack with later events, whose
+     * A concurrent change of the join rule drops a join. Only its writer and server 1 see it live.
+     * The others get it in one pack with later events, whose
      * signatures cover it. The removed server is metered and far, so it makes few connections by itself.
      */
     @ParameterizedTest
@@ -26,11 +28,16 @@ class RemovalTest {
             simulation.getServer(REMOVED_INDEX).setMetered(true);
             simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(2)));
             simulation.selectServers(0, 1).forEach(server -> server.setMetered(true));
-            Fixture fixture = Fixture.createFixture(simulation, SERVER_COUNT);
-            fixture.getServer(REMOVED_INDEX).cutPower();
+            Fixture fixture = Fixture.createFixture(simulation, REMOVED_INDEX);
             fixture.splitNetwork(0, 1);
-            EventId kick = fixture.setMembership(0, REMOVED_INDEX, "leave");
-            fixture.awaitEvent(1, kick);
+            fixture.awaitEvent(
+                    2,
+                    simulation.awaitResult(
+                            fixture.getUser(REMOVED_INDEX).joinRoom(fixture.roomId(), fixture.getServer(2))));
+            simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+            fixture.getServer(REMOVED_INDEX).cutPower();
+            EventId removal = fixture.setJoinRule("invite");
+            fixture.awaitEvent(1, removal);
             EventId later = fixture.sendMessage(0);
             fixture.awaitEvent(1, later);
             fixture.getNetwork().healNetwork();
@@ -38,15 +45,34 @@ class RemovalTest {
             fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(REMOVED_INDEX));
             fixture.getServer(REMOVED_INDEX).start();
             if (!isWriterDown) {
-                // The writer's own offer cannot reach a server behind NAT.
                 fixture.restartServer(REMOVED_INDEX, server -> server.setBehindNat(true));
                 fixture.getNetwork().healNetwork();
                 fixture.getServer(1).cutPower();
             }
 
-            fixture.awaitEvent(REMOVED_INDEX, kick);
+            fixture.awaitEvent(REMOVED_INDEX, removal);
             assertThat(fixture.hasEvent(REMOVED_INDEX, later)).isFalse();
         }
+    }
+
+    @Test
+    void memberThatGetsAKickWithinAGapCanProveIt() {
+        Fixture fixture = Fixture.createFixture(4);
+        fixture.getServer(3).cutPower();
+        fixture.splitNetwork(0, 1);
+        fixture.awaitEvent(0, fixture.sendMessages(1, 10));
+        EventId kick = fixture.setMembership(0, 3, "leave");
+        fixture.awaitEvent(1, fixture.sendMessages(0, 10));
+        EventId later = fixture.sendMessages(1, 10);
+        fixture.simulation().runFor(30_000);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.simulation().selectServers(0, 1).forEach(SimulatedServer::cutPower);
+
+        fixture.getServer(3).start();
+
+        fixture.awaitEvent(3, kick);
+        assertThat(fixture.hasEvent(3, later)).isFalse();
     }
 
     /** No member can dial server 2, and it has no reason of its own to dial one. */
