@@ -157,7 +157,9 @@ public final class Relays {
         }
         return request.forward()
                 ? service.spliceCircuit(link, request)
-                : tunnels != null && tunnels.acceptTunnel(link, request);
+                : tunnels != null
+                        && !request.serverName().equals(context.getServerName())
+                        && tunnels.acceptTunnel(link, request);
     }
 
     private RouteFinder getFinder(Peer target) {

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -34,6 +37,9 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
     private static final long CALLBACK_TIMEOUT_MILLIS = 1500;
     private static final int CALLBACK_TIMEOUT_ROUND_TRIPS = 3;
 
+    /** An unfinished handshake holds up to 100 kB. */
+    private static final int MAX_HANDSHAKES_PER_RELAY = 64;
+
     private final TlsSession.Factory sessionFactory;
     private final Scheduler scheduler;
     private final PeerManager peers;
@@ -41,6 +47,7 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
     private final Alarm dialAlarm;
     private final Map<Long, Dial> dials = new LinkedHashMap<>();
     private final Long2ObjectOpenHashMap<Tunnel> tunnels = new Long2ObjectOpenHashMap<>();
+    private final Map<Peer, Set<Tunnel>> handshakesByRelay = new HashMap<>();
     private final SequencedSet<Tunnel> scheduledTunnels = new LinkedHashSet<>();
     private List<Effect> effects = new ArrayList<>();
 
@@ -73,10 +80,11 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
         dialAlarm.wakeNow();
     }
 
-    /** Returns false if the directory lacks the caller, whose name is only the relay's claim until TLS completes. */
+    /** Returns false at the limit, or if the directory lacks the caller, whose name is only the relay's claim until TLS completes. */
     boolean acceptTunnel(RelayLink relay, RelayMessage.Open request) {
         Peer caller = peers.getDirectory().findPeer(request.serverName());
-        if (caller == null) {
+        Set<Tunnel> handshakes = getHandshakes(relay.getPeer());
+        if (caller == null || handshakes.size() >= MAX_HANDSHAKES_PER_RELAY) {
             return false;
         }
         boolean hasAddress = !caller.getAddresses().isEmpty();
@@ -89,7 +97,7 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
                                     caller.getRoundTripMillis(), relay.getPeer().getRoundTripMillis());
         }
         RouteFinder.Route route = new RouteFinder.Route(relay, relay.getPeer().getRoundTripMillis(), hasAddress);
-        scheduleTunnel(new Tunnel(scheduler, this, caller, route, request, delayMillis));
+        handshakes.add(new Tunnel(scheduler, this, caller, route, request, delayMillis));
         return true;
     }
 
@@ -124,6 +132,7 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
             delegate.onSecured(tunnel.connectionId, certificate);
             return tunnel.connectionId;
         }
+        getHandshakes(tunnel.relay).remove(tunnel);
         acceptedTunnel = tunnel;
         long connectionId = delegate.onAccepted(certificate, roundTripMillis);
         acceptedTunnel = null;
@@ -133,10 +142,15 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
 
     @Override
     public void handleClosed(Tunnel tunnel) {
+        getHandshakes(tunnel.relay).remove(tunnel);
         if (tunnels.remove(tunnel.connectionId, tunnel)) {
             finders.apply(tunnel.peer).recordClosed(tunnel.relay);
             delegate.onClosed(tunnel.connectionId);
         }
+    }
+
+    private Set<Tunnel> getHandshakes(Peer relay) {
+        return handshakesByRelay.computeIfAbsent(relay, _ -> new HashSet<>());
     }
 
     /** Returns whether any tunnel had work. */

@@ -128,6 +128,50 @@ class RelayTest {
                 () -> fixture.hasEvent(1, last), 10_000 + copyMillis * 3 / 2, () -> "the gap has not arrived");
     }
 
+    /** In the split, one side reaches none of its seeds and few of its homes. */
+    @Test
+    void roomWithoutAnAddressedMemberWorksOnBothSidesOfASplit() {
+        Simulation simulation = new Simulation(1, 30);
+        List<SimulatedServer> west = simulation.getServers().subList(0, 18);
+        List<SimulatedServer> east = simulation.getServers().subList(18, 30);
+        List<SimulatedServer> members = simulation.getServers().subList(8, 28);
+        members.forEach(server -> server.setBehindNat(true));
+        simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(0)));
+        simulation.getNetwork().addLink(west, east, 2_000_000, 600, 0);
+        simulation.startServers();
+        simulation.runFor(10_000);
+        Fixture fixture = new Fixture(simulation, simulation.createRoom(members));
+        simulation.runFor(60_000);
+
+        fixture.getNetwork().cutGroups(west, east);
+        fixture.sendMessages(8, 100);
+        fixture.sendMessages(27, 100);
+        simulation.awaitConvergence(fixture.roomId(), members.subList(0, 10));
+        simulation.awaitConvergence(fixture.roomId(), members.subList(10, 20));
+        simulation.runFor(120_000);
+        fixture.getNetwork().healNetwork();
+
+        assertThat(simulation.awaitConvergence(fixture.roomId(), members)).isLessThan(10_000);
+    }
+
+    @Test
+    void idleMeteredServersStayWithinTheirTrafficLimit() {
+        Simulation simulation = createSimulation(1, 8);
+        simulation.selectServers(0, 1).forEach(server -> server.setMetered(true));
+        Fixture.createFixture(simulation, 2);
+        simulation.runFor(600_000);
+        LongSupplier byteCount =
+                () -> simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.getServers())
+                        + simulation.getNetwork().countBytes(simulation.getServers(), simulation.selectServers(0));
+        long startBytes = byteCount.getAsLong();
+
+        simulation.runFor(3_600_000);
+
+        assertThat((byteCount.getAsLong() - startBytes) * 8 / 3600)
+                .as("bits a second")
+                .isLessThan(300);
+    }
+
     private static Simulation createSimulation(long seed, int serverCount) {
         Simulation simulation = new Simulation(seed, serverCount);
         simulation.selectServers(0, 1).forEach(server -> server.setBehindNat(true));

@@ -192,6 +192,12 @@ final class DoctorCommand implements Callable<Integer> {
                     unreachable.size() + " unreachable, including "
                             + unreachable.stream().limit(MAX_LISTED_NAMES).toList());
         }
+        status.otherWireFormats()
+                .forEach((name, wireFormat) -> printFinding(
+                        Level.ERROR,
+                        "peers",
+                        name + " uses the wire format " + wireFormat + " and this server " + status.wireFormat()
+                                + "; upgrade the older one"));
         status.throttles()
                 .forEach(row ->
                         printFinding(Level.WARNING, "peers", row.serverName() + " is throttled: " + row.evidence()));
