@@ -10,12 +10,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.dunmore.weft.lab.cluster.Cluster;
+import org.dunmore.weft.lab.cluster.IndexRanges;
 import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.Gap;
 import org.dunmore.weft.lab.load.GapMeter;
@@ -130,7 +132,7 @@ final class StepExecutor {
                 case Step.Block block -> blockPairs(block);
                 case Step.Heal _ -> healNetwork();
                 case Step.ChangeLink change -> changeLink(change.link(), startMicros);
-                case Step.Interrupt interrupt -> interruptTransfer(interrupt, startMicros);
+                case Step.Interrupt interrupt -> source = interruptTransfer(interrupt, source, startMicros);
                 case Step.Fill fill -> {
                     startFill(fill);
                     boolean isNextStepFill = index + 1 < steps.size() && steps.get(index + 1) instanceof Step.Fill;
@@ -249,7 +251,8 @@ final class StepExecutor {
         linkChangeMicros = stepStartMicros;
     }
 
-    private void interruptTransfer(Step.Interrupt step, long stepStartMicros) throws IOException {
+    /** Returns the equivalent {@code kill} or {@code pause} step, which the checker needs in the run record. */
+    private JsonNode interruptTransfer(Step.Interrupt step, JsonNode source, long stepStartMicros) throws IOException {
         Network network = cluster.getNetwork();
         TransferSearch search = new TransferSearch(step, dividedTopology, topology, network.readConnectionBytes());
         Set<Integer> servers = null;
@@ -260,6 +263,11 @@ final class StepExecutor {
         }
         context.printProgress("interrupting servers " + servers);
         applyFault(new Step.ServerFault(step.action(), servers, false));
+        return servers.isEmpty()
+                ? source
+                : MatrixClient.createObject()
+                        .put("do", step.action().name().toLowerCase(Locale.ROOT))
+                        .put("servers", IndexRanges.formatIndexes(servers));
     }
 
     private void cutNetwork(Step.Cut cut) throws IOException {
