@@ -2,6 +2,8 @@
 
 ## Tokens
 
+`sync-tokens.md` replaced the vector that this section chose.
+
 One room's backlog must not hold up the others, so a token needs a position for each room. A global stream position with exceptions
 for lagging rooms gives short tokens, but needs a write for each append to map the stream to room positions, and after a heal
 every room is an exception. A vector of room cursors needs no write, and `/messages` can use it. It costs about 20 characters a room,

@@ -222,9 +222,8 @@ final class SyncBatch {
         boolean isNewJoin = !isInitial && isNewJoin(planned, join);
         boolean isListedAsLeft = isInitial
                 && options.includeLeave()
-                && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN)
-                && !reader.isForgotten();
-        if (!isNewJoin && !access.isJoined() && !isListedAsLeft) {
+                && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN);
+        if ((!isNewJoin && !access.isJoined() && !isListedAsLeft) || reader.isForgotten()) {
             completeRoom(reader.getRoom(), null);
         } else if (!isInitial && join.getTimestamp() <= since.replayTimestamp()) {
             continueRoom(planned, reader, RoomCursor.START);

@@ -40,7 +40,8 @@ public final class SyncBenchmark {
     /** All clients send their first long poll at once, which is not the steady state. */
     private static final long POLL_START_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final String LAZY_FILTER = TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}");
+    private static final String LAZY_FILTER = TestUser.encodeFilter(
+            "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}");
     private static final String MESSAGE_MARKER = "\"type\":\"m.room.message\"";
 
     private final BenchmarkServer bench;

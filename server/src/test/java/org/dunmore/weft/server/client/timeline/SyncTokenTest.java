@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -63,6 +64,26 @@ class SyncTokenTest extends TwoServerRoom {
         catchUp(token);
 
         assertThat(rooms).allMatch(roomId -> !textsByRoom.get(roomId.toString()).isEmpty());
+    }
+
+    @Test
+    void eventsThatArriveBetweenTheSlicesOfAResponseAreDeliveredOnce() {
+        Map<String, List<String>> expected = createRooms(600);
+        List<String> roomIds = expected.keySet().stream().sorted().toList();
+        Iterator<String> changingRoomIds = roomIds.subList(0, 40).iterator();
+        west.userData.beforeTokenCheck = () -> {
+            if (changingRoomIds.hasNext()) {
+                String roomId = changingRoomIds.next();
+                alice.sendText(RoomId.parse(roomId), "between");
+                expected.put(
+                        roomId,
+                        Stream.concat(expected.get(roomId).stream(), Stream.of("between"))
+                                .toList());
+            }
+        };
+        catchUp("");
+
+        assertThat(textsByRoom).isEqualTo(expected);
     }
 
     @Test

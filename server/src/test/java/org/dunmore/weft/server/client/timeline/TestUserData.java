@@ -20,6 +20,9 @@ final class TestUserData implements UserDataSource {
     /** Global account data. An event's stream position is its index + 1. */
     final List<byte[]> accountData = new ArrayList<>();
 
+    /** Runs before each slice of a sync request. */
+    Runnable beforeTokenCheck = () -> {};
+
     private ReadMarker marker = ReadMarker.createEmpty(ReadMarker.UNTHREADED);
     private long markerStreamPosition;
 
@@ -39,6 +42,7 @@ final class TestUserData implements UserDataSource {
 
     @Override
     public void requireValidToken(Viewer viewer) {
+        beforeTokenCheck.run();
         if (revokedTokens.contains(viewer.tokenHash())) {
             throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is revoked");
         }

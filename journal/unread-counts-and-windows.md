@@ -1,0 +1,33 @@
+# Unread counts and windows
+
+## Problem
+
+A count scanned the last 256 events and then travelled in the token. So 3,002 unread messages showed as 256, and a redaction never lowered it. A client that
+skips 200,000 events needs their count, and the redactions among them, without reading them.
+
+## Counts
+
+The rejected options were not built.
+
+| Option | Verdict |
+|---|---|
+| A counter for each user, updated at each append | Adds users × events to a heal |
+| Rendered chunks, which had a count | Any redaction in the room invalidates all of them |
+| **A bitmap of the messages in each 1,024 events, built on demand and stored** | Chosen. A redaction discards one block, and a seal all |
+
+A receipt was a log position. After a heal the last event of a window can have a lower position than late events that precede it, which stayed unread. Using
+the history order alone would mark every late event as read before it arrived. So a receipt covers its log prefix, and its predecessors in the order as far as that was indexed at the time.
+
+## Windows
+
+matrix-js-sdk ignores `limited` if it knows one event of the batch. After a heal the end of the order often has events of the client's own side.
+
+| Window | Verdict |
+|---|---|
+| The last events of the order | The SDK would never request the skipped ones |
+| The last events that are new to the client | Paging back would miss the known events among them |
+| **The end of the order, back to the last known event** | Chosen. It can be empty, and the client then pages back |
+
+`WEFT_TEST_LATE_EVENT_COUNT=200000 python3 -m unittest test_sync -k js_sdk` in `interop/`, with short messages of one sender and a 1 Mbit/s proxy: the SDK showed the
+newest message 0.06 s after a poll at intervals of 0.1 s found it on the server, with 1,227 bytes. A second run took 1,659 bytes. The SDK sets
+`timeline.limit` only in its initial sync, so it needs `lazyLoadMembers` to skip ahead.
