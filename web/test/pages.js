@@ -1,19 +1,10 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before } from "node:test";
-import {
-  Cluster,
-  clickButton,
-  launchBrowser,
-  PASSWORD,
-  PHONE,
-  submitLogin,
-  TIMEOUT_MILLIS,
-  waitUntil,
-} from "./fixture.js";
+import { Cluster, clickButton, launchBrowser, PASSWORD, PHONE, TIMEOUT_MILLIS, waitUntil } from "./fixture.js";
 import { Link } from "./link.js";
 
-/** A cluster and a browser for the tests of one file. Each test fails on a script error or a violation of the policy. */
-export class Pages {
+/** A cluster and a browser for the tests of one process. Each test fails on a script error or a violation of the policy. */
+class Pages {
   problems = [];
   #links = [];
   #userCount = 0;
@@ -40,10 +31,13 @@ export class Pages {
   }
 
   /** Opens the client over a link of 1 Mbit/s, which the returned page has as its property `link`. */
-  async openPage(serverUrl, device = PHONE) {
+  async openPage(serverUrl, device = PHONE, localStorage = []) {
     const link = await new Link().openLink(serverUrl);
     this.#links.push(link);
-    const context = await this.browser.newContext(device);
+    const context = await this.browser.newContext({
+      ...device,
+      storageState: { origins: [{ origin: link.url, localStorage }] },
+    });
     context.setDefaultTimeout(TIMEOUT_MILLIS);
     context.on("weberror", (error) => this.problems.push(error.error().stack));
     context.on(
@@ -60,10 +54,12 @@ export class Pages {
   }
 
   async logInUser(user, device = PHONE) {
-    const page = await this.openPage(user.serverUrl, device);
-    await submitLogin(page, user.id, PASSWORD);
-    await page.locator("nav").waitFor();
-    return page;
+    const session = await user.callApi("POST", "/login", {
+      type: "m.login.password",
+      user: user.id,
+      password: PASSWORD,
+    });
+    return this.openPage(user.serverUrl, device, [{ name: "weft.session", value: JSON.stringify(session) }]);
   }
 
   async openRoom(user, name, device = PHONE) {
@@ -72,6 +68,8 @@ export class Pages {
     return page;
   }
 }
+
+export const pages = new Pages(2);
 
 export async function selectRoom(page, name) {
   if (await page.locator("#close-room").isVisible()) await page.locator("#close-room").click();

@@ -1,9 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, DESKTOP, saveScreenshot } from "./fixture.js";
-import { confirmAction, findMessage, findPerson, Pages, readTexts, selectRoom, sendText } from "./pages.js";
-
-const pages = new Pages(2);
+import { clickButton, DESKTOP, saveScreenshot } from "../fixture.js";
+import { confirmAction, findMessage, findPerson, pages, readTexts, selectRoom, sendText } from "../pages.js";
 
 test("moderation acts on the open room, and its target learns by whom and why", async () => {
   const [owner, target] = await pages.registerUsers(0, 1);

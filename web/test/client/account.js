@@ -1,12 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ARABIC } from "../src/main/text/ar.js";
-import { ENGLISH } from "../src/main/text/en.js";
-import { FRENCH } from "../src/main/text/fr.js";
-import { clickButton, PASSWORD, PHONE, saveScreenshot, submitLogin } from "./fixture.js";
-import { Pages, selectRoom } from "./pages.js";
-
-const pages = new Pages(1);
+import { ARABIC } from "../../src/main/text/ar.js";
+import { ENGLISH } from "../../src/main/text/en.js";
+import { FRENCH } from "../../src/main/text/fr.js";
+import { clickButton, PASSWORD, PHONE, saveScreenshot, submitLogin } from "../fixture.js";
+import { pages, selectRoom } from "../pages.js";
 
 test("Enter registers, saving keeps the name, and a new password works", async () => {
   const page = await pages.openPage(pages.cluster.servers[0].client_url);

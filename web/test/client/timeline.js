@@ -1,12 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { clickButton, saveScreenshot, waitUntil } from "./fixture.js";
-import { findMessage, Pages, readTexts, selectRoom, waitForBadge, waitUntilOnScreen } from "./pages.js";
+import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
+import { findMessage, pages, readTexts, selectRoom, waitForBadge, waitUntilOnScreen } from "../pages.js";
 
 const LATE_DELAY_MILLIS = 10_000;
 const MAX_ROWS = 200;
-const pages = new Pages(2);
 
 /** Asserts that the timeline is bounded and holds consecutive numbers, and returns them. */
 async function readNumbers(page) {

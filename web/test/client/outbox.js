@@ -1,9 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, DESKTOP, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "./fixture.js";
-import { findMessage, Pages, readTexts, sendText } from "./pages.js";
-
-const pages = new Pages(1);
+import { clickButton, DESKTOP, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "../fixture.js";
+import { findMessage, pages, readTexts, sendText } from "../pages.js";
 
 test("a message whose response was lost is sent once after the login expires", async () => {
   const [user] = await pages.registerUsers(0);

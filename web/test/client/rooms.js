@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, saveScreenshot } from "./fixture.js";
-import { confirmAction, findMessage, findPerson, Pages, sendText } from "./pages.js";
+import { clickButton, saveScreenshot } from "../fixture.js";
+import { confirmAction, findMessage, findPerson, pages, sendText } from "../pages.js";
 
 const MARKUP = '<img src=x onerror="window.isCompromised=true"><script>window.isCompromised=true</script>';
-const pages = new Pages(2);
 
 async function createRoom(page, name, address) {
   await page.getByLabel("Room name").fill(name);
