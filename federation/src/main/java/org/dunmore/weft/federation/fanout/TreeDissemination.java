@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Dialer;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
@@ -205,12 +208,26 @@ public final class TreeDissemination implements Dissemination {
                 && neighbors.contains(winner)
                 && !isDemoted(parent, now)
                 && now - parentSinceMillis > parent.getPeriodMillis()) {
-            demotions
-                    .computeIfAbsent(parent, _ -> new Backoff(MIN_DEMOTION_MILLIS, MAX_DEMOTION_MILLIS))
-                    .recordFailure(now);
-            setParent(winner, now);
+            replaceLateParent(winner, now);
             replica.wakeNow();
         }
+    }
+
+    private void replaceLateParent(Peer successor, long now) {
+        demotions
+                .computeIfAbsent(requireNonNull(parent), _ -> new Backoff(MIN_DEMOTION_MILLIS, MAX_DEMOTION_MILLIS))
+                .recordFailure(now);
+        setParent(successor, now);
+    }
+
+    /** The cut that silenced the parent may have taken other neighbors too. */
+    private boolean respondsNow(Peer peer, long now) {
+        Connection connection = peer.getConnection();
+        if (connection == null || peer.isShared() != neighbors.getFirst().isShared()) {
+            return false;
+        }
+        connection.checkAlive(SEARCH_POLL_MILLIS);
+        return connection.wasHeardSince(now - 2 * SEARCH_POLL_MILLIS);
     }
 
     private boolean isDemoted(Peer peer, long now) {
@@ -306,8 +323,15 @@ public final class TreeDissemination implements Dissemination {
         if (parent != null && !isUsable(parent)) {
             parent = null;
         }
-        if (parent == null || (parent.isOverdue() && !neighbors.contains(parent))) {
+        if (parent == null) {
             searchParent(now);
+            return;
+        }
+        if (parent.isOverdue() && !neighbors.contains(parent)) {
+            neighbors.stream()
+                    .filter(peer -> respondsNow(peer, now))
+                    .findFirst()
+                    .ifPresent(peer -> replaceLateParent(peer, now));
             return;
         }
         Peer preferred = neighbors.isEmpty() ? parent : neighbors.getFirst();

@@ -91,7 +91,7 @@ final class OutboundStream implements Connection.StreamWorker {
         requestedLength = room.getLength();
         resumePoint = request.resumePoint();
         creditBytes = request.creditBytes();
-        targetCount = connection.getPeer().hasShortRoundTrip() ? MAX_TARGET_COUNT : MIN_TARGET_COUNT;
+        targetCount = connection.getPeer().isShared() ? MIN_TARGET_COUNT : MAX_TARGET_COUNT;
     }
 
     /** Records that the peer holds {@code range} and {@code otherPositions}. */
@@ -318,9 +318,8 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         resumePoint = null;
         pendingBacklogCount = cursor < limit && mayRead ? held.countMissing() : 0;
-        int maxCount = connection.getPeer().hasShortRoundTrip()
-                ? MAX_TARGET_COUNT
-                : connection.getWriteRate() / TYPICAL_EVENT_BYTES;
+        int maxCount =
+                connection.getPeer().isShared() ? connection.getWriteRate() / TYPICAL_EVENT_BYTES : MAX_TARGET_COUNT;
         targetCount = Math.clamp(Math.min(4 * targetCount, maxCount), MIN_TARGET_COUNT, MAX_TARGET_COUNT);
     }
 
