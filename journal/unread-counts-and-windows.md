@@ -15,6 +15,14 @@ The rejected options were not built.
 | Rendered chunks, which had a count | Any redaction in the room invalidates all of them |
 | **A bitmap of the messages in each 1,024 events, built on demand and stored** | Chosen. A redaction discards one block, and a seal all |
 
+The first reader of a gap builds its blocks. Loop CPU of `SyncBenchmark gap 1 zstd` in seconds, in alternating runs on a busy machine. The new
+side also has the bundled aggregations, which were not measured apart.
+
+| Indexing | Before | After |
+|---|---|---|
+| Every event through the view rules | 0.70, 0.66, 0.56 | 0.66, 0.92, 0.97 |
+| **Flat remote messages without a copy of their content** | 0.96, 0.89, 0.94, 0.84 | 0.99, 0.97, 1.09, 1.05 |
+
 A receipt was a log position. After a heal the last event of a window can have a lower position than late events that precede it, which stayed unread. Using
 the history order alone would mark every late event as read before it arrived. So a receipt covers its log prefix, and its predecessors in the order as far as that was indexed at the time.
 

@@ -179,6 +179,21 @@ public final class StoredEvent {
         return reader;
     }
 
+    /** Returns true only for an {@code m.room.message} whose content is not erased and has no nested object. */
+    public boolean isFlatMessage() {
+        if (!hasFlag(MESSAGE_TYPE)) {
+            return false;
+        }
+        PackedBody body = getPackedBody();
+        byte[] buffer = body.buffer();
+        int endOffset = body.textOffset() + body.textLength();
+        int index = body.textOffset() + (body.form() == ContentForm.VERBATIM ? 1 : 0);
+        while (index < endOffset && buffer[index] != '{') {
+            index++;
+        }
+        return index >= endOffset && body.erasure() == null;
+    }
+
     public EventBody getBody() {
         return getPackedBody().toBody();
     }

@@ -129,6 +129,11 @@ public final class RoomView {
         return !redactions.isTargeted(id) && !seals.namesSender(sender);
     }
 
+    /** Returns whether any redaction names {@code event}, in effect or not. */
+    public boolean isRedactionTarget(StoredEvent event) {
+        return redactions.isTargeted(event);
+    }
+
     public ViewDependencies createDependencies() {
         updateState();
         return new ViewDependencies(ruleVersion, room);

@@ -127,6 +127,12 @@ final class MessageIndex {
         if (!event.isAccepted() || event.isMerge() || event.isState()) {
             return;
         }
+        boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
+        // Nearly all of a gap takes this path, which copies no content.
+        if (!isLocal && block.sealHash == 0 && event.isFlatMessage() && !view.isRedactionTarget(event)) {
+            block.messages.set(block.length);
+            return;
+        }
         ShownEvent shown = view.showEvent(event.getPosition(), dependencies);
         EventBody body = shown == null ? event.getBody() : shown.body();
         if (shown == null || !isMessageType(body.type())) {
@@ -136,7 +142,7 @@ final class MessageIndex {
             }
             return;
         }
-        if (room.getOrigin(event).getCertificate().name().equals(serverName)) {
+        if (isLocal) {
             block.localSenders.put(
                     block.length,
                     requireNonNull(room.getStateGraph().findUser(body.sender())).index());
