@@ -23,6 +23,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.bundle.Bundles;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
@@ -85,6 +86,7 @@ public final class Node implements Protocol, RoomGateway {
     private final Offers offers;
     private final RemovalSearch removalSearch;
     private final RoomRecovery recovery;
+    private final Bundles bundles;
 
     public Node(
             ServerIdentity identity,
@@ -123,9 +125,14 @@ public final class Node implements Protocol, RoomGateway {
         memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox);
         offers = new Offers(context, peers, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
+        bundles = new Bundles(context, peers.getDirectory(), replicator, inviteInbox, memberEvents);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
+    }
+
+    public Bundles getBundles() {
+        return bundles;
     }
 
     public Relays getRelays() {
@@ -254,6 +261,9 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        if (bundles.canAnswerInviteOffline(roomId, userId)) {
+            return CompletableFuture.completedFuture(null);
+        }
         return joinFetcher.prepareJoin(
                 roomId,
                 userId,
@@ -263,6 +273,9 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
+        if (bundles.canAnswerInviteOffline(roomId, userId)) {
+            return CompletableFuture.completedFuture(null);
+        }
         return joinFetcher.prepareDecline(roomId, userId, candidateServers);
     }
 
@@ -402,6 +415,9 @@ public final class Node implements Protocol, RoomGateway {
                     if ((message instanceof Announce || message instanceof Link)
                             && replicator.findReplica(roomMessage.roomId()) == null) {
                         recovery.handleUnknownRoom(connection, roomMessage.roomId());
+                    }
+                    if (message instanceof Announce announce) {
+                        bundles.handleAnnounce(connection.getPeer().getName(), announce);
                     }
                     return replicator.handleMessage(connection, roomMessage);
                 }

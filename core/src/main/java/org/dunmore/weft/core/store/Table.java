@@ -59,6 +59,8 @@ public enum Table {
     OUTBOX(0x43),
     HANDED_OVER_ROOMS(0x44),
     WITHDRAWN_INVITES(0x4A),
+    BUNDLE_HEADS(0x4D),
+    BUNDLE_RECEIPTS(0x4E),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

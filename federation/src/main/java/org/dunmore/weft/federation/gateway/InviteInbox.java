@@ -106,16 +106,21 @@ public final class InviteInbox {
 
     /** Stores or withdraws an invite, and confirms that once it is durable. */
     public void handleInvite(Connection connection, Invite invite) {
-        String peerName = connection.getPeer().getName();
-        sendReceipt(
-                connection,
-                invite,
-                isValidInvite(peerName, invite) ? addInvite(invite) : withdrawInvite(peerName, invite));
+        sendReceipt(connection, invite, applyInvite(connection.getPeer().getName(), invite));
+    }
+
+    /** Stores or withdraws an invite from the authenticated server {@code peerName}. */
+    public InviteStatus applyInvite(String peerName, Invite invite) {
+        return isValidInvite(peerName, invite) ? addInvite(invite) : withdrawInvite(peerName, invite);
+    }
+
+    public void handleUpdate(Connection connection, Invite invite) {
+        sendReceipt(connection, invite, applyUpdate(connection.getPeer().getName(), invite));
     }
 
     /** Replaces the stored copy of {@code invite}. An invite that the user has answered is not stored again. */
-    public void handleUpdate(Connection connection, Invite invite) {
-        if (!isValidInvite(connection.getPeer().getName(), invite)) {
+    public InviteStatus applyUpdate(String peerName, Invite invite) {
+        if (!isValidInvite(peerName, invite)) {
             throw new MalformedDataException("the membership of an updated invite is not invite");
         }
         String userId = getInvitee(invite);
@@ -128,7 +133,7 @@ public final class InviteInbox {
         } else {
             status = isFollowed(invite.roomId()) ? InviteStatus.UNKNOWN_USER : addInvite(invite);
         }
-        sendReceipt(connection, invite, status == InviteStatus.INBOX_FULL ? InviteStatus.DROPPED : status);
+        return status == InviteStatus.INBOX_FULL ? InviteStatus.DROPPED : status;
     }
 
     /** Returns true for an invite and false for a withdrawal. Throws {@link MalformedDataException} for anything else. */

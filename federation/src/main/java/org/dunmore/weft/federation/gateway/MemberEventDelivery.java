@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -131,6 +132,28 @@ public final class MemberEventDelivery {
             }
         }
         return invites;
+    }
+
+    /**
+     * Returns the unconfirmed invites, updates and withdrawals for {@code serverName}. {@code receiptFinder} returns the
+     * status with which that server has answered a message outside a connection, or null.
+     */
+    public List<Message> collectPendingInvites(
+            String serverName, Function<Message, @Nullable InviteStatus> receiptFinder) {
+        List<Message> messages = new ArrayList<>();
+        for (Entry entry : entriesByRoom.values().stream()
+                .flatMap(entries -> entries.entriesByPosition.values().stream())
+                .toList()) {
+            if (entry.serverName.equals(serverName) && entry.delivery instanceof InviteDelivery delivery) {
+                Message message = delivery.createMessage();
+                InviteStatus status = receiptFinder.apply(message);
+                if (status == null
+                        || !delivery.handleAnswer(new InviteReceipt(entry.owner.room.getId(), entry.eventId, status))) {
+                    messages.add(message);
+                }
+            }
+        }
+        return messages;
     }
 
     private void handleMemberEvent(Room room, StoredEvent event) {
@@ -394,6 +417,10 @@ public final class MemberEventDelivery {
 
         @Override
         void sendMessage(Connection connection) {
+            connection.sendMessage(createMessage());
+        }
+
+        Message createMessage() {
             Room room = entry.owner.room;
             Invite invite = new Invite(
                     room.getId(),
@@ -401,7 +428,7 @@ public final class MemberEventDelivery {
                     action == Action.WITHDRAW
                             ? StrippedState.buildForWithdrawal(entry.userId)
                             : StrippedState.buildForInvite(context.store(), room, entry.position));
-            connection.sendMessage(action == Action.UPDATE ? new InviteUpdate(invite) : invite);
+            return action == Action.UPDATE ? new InviteUpdate(invite) : invite;
         }
 
         @Override

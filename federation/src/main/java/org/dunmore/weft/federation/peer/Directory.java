@@ -100,6 +100,17 @@ public final class Directory {
         return Collections.unmodifiableCollection(peers.values());
     }
 
+    /** Returns the certificate in the latest descriptor of the server {@code name}, or null. */
+    public @Nullable ServerCertificate findCertificate(String name) {
+        Peer peer = peers.get(name);
+        return peer == null || peer.descriptor == null ? null : peer.descriptor.certificate();
+    }
+
+    /** Returns every encoded descriptor and revocation. */
+    public List<byte[]> listRecords() {
+        return List.copyOf(records.values());
+    }
+
     /** Returns a number that changes with every descriptor. */
     public int getVersion() {
         return version;
@@ -183,7 +194,8 @@ public final class Directory {
         return message.hashes().size();
     }
 
-    long handleRecords(DirectoryRecords message) {
+    /** Verifies and stores the unknown records, and returns the cost. Throws {@link MalformedDataException}. */
+    public long handleRecords(DirectoryRecords message) {
         long cost = 0;
         for (byte[] record : message.records()) {
             int formerVersion = version;

@@ -15,7 +15,7 @@ import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Reassembles the packs of one subscription and imports them in order. */
-final class InboundStream implements Connection.StreamWorker {
+final class InboundStream implements Connection.StreamWorker, PackSource {
     /** Smaller packs are live traffic, which says nothing about a gap. */
     static final int MIN_GAP_PACK_BYTES = 4096;
 
@@ -27,7 +27,7 @@ final class InboundStream implements Connection.StreamWorker {
     private static final long MAX_SILENCE_MILLIS = 4000;
 
     /** Enough to end a poll, so that sockets and other rooms are served between two slices of a costly pack. */
-    private static final int BORROWED_SLICE_COST = 2000;
+    static final int BORROWED_SLICE_COST = 2000;
 
     /**
      * About three usual packs. A larger window would fill the connection's buffers ahead of other rooms' events, and be
@@ -227,10 +227,10 @@ final class InboundStream implements Connection.StreamWorker {
 
     @Override
     public long runSlice() {
-        InboundStream authorizing = importer.getAuthorizingStream();
+        PackSource authorizing = importer.getAuthorizingStream();
         if (authorizing != null && !authorizing.equals(this)) {
             // The room takes one pack at a time.
-            return runBorrowedSlice(authorizing);
+            return authorizing.runBorrowedSlice();
         }
         Item item = items.element();
         if (item.status != null) {
@@ -248,7 +248,7 @@ final class InboundStream implements Connection.StreamWorker {
                 importer.endAuthorization(this);
                 InboundStream hashing = table.hashingStream;
                 if (hashing != null && PackCodec.readEventCount(item.bytes) > HASHING_SLICE_EVENTS) {
-                    return runBorrowedSlice(hashing);
+                    return hashing.runBorrowedSlice();
                 }
                 cost += item.bytes.length / 100;
                 packImport = importer.startImport(item.bytes);
@@ -275,10 +275,16 @@ final class InboundStream implements Connection.StreamWorker {
         return cost;
     }
 
-    /** Speeds up the pack that this stream waits for, at the expense of that pack's peer. */
-    private static long runBorrowedSlice(InboundStream other) {
-        long borrowedCost = other.runSlice();
-        other.connection.chargeInbound(borrowedCost);
+    @Override
+    public String getServerName() {
+        return link.getPeer().getName();
+    }
+
+    /** Charges the slice to this stream's peer. */
+    @Override
+    public long runBorrowedSlice() {
+        long borrowedCost = runSlice();
+        connection.chargeInbound(borrowedCost);
         return Math.min(borrowedCost, BORROWED_SLICE_COST);
     }
 

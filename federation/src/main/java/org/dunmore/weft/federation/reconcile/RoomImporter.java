@@ -23,7 +23,7 @@ final class RoomImporter {
     private final Room room;
 
     /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
-    private @Nullable InboundStream authorizingStream;
+    private @Nullable PackSource authorizingStream;
 
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
@@ -51,10 +51,10 @@ final class RoomImporter {
      * Verifies a pack whose references are resolved, and authorizes it for one slice. Returns whether it is ready for
      * {@link #finishImport}. Until then the room takes no other events, but the rest of the server runs.
      */
-    boolean authorizeSlice(InboundStream stream, PackImport packImport) {
+    boolean authorizeSlice(PackSource stream, PackImport packImport) {
         if (authorizingStream == null) {
             packImport.verifyEvents();
-            ownForkCount = packImport.countForks(stream.link.getPeer().getName());
+            ownForkCount = packImport.countForks(stream.getServerName());
             if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
                 throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
             }
@@ -64,11 +64,11 @@ final class RoomImporter {
     }
 
     @Nullable
-    InboundStream getAuthorizingStream() {
+    PackSource getAuthorizingStream() {
         return authorizingStream;
     }
 
-    void endAuthorization(InboundStream stream) {
+    void endAuthorization(PackSource stream) {
         if (stream.equals(authorizingStream)) {
             authorizingStream = null;
             while (!waitingSends.isEmpty()) {
@@ -83,18 +83,11 @@ final class RoomImporter {
         RoomLink link = stream.link;
         Connection connection = stream.connection;
         endAuthorization(stream);
-        int startPosition = room.getLength();
         LogRange range = replica.getSendLimit().commitImport(packImport);
         int eventCount = PackCodec.readEventCount(bytes);
         link.recordImport(range, eventCount, bytes.length, packImport);
 
-        if (needsMerge(packImport)) {
-            context.rooms().mergeTips(room);
-            // The pack waits for the merge event, so that no other server receives the fork tips uncited.
-            replica.getSendLimit().extendUnsyncedRange(startPosition);
-        } else if (packImport.getNewCount() == eventCount && bytes.length <= packImport.getWeight()) {
-            replica.getPacks().addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
-        }
+        prepareForwarding(packImport, range, bytes);
         chargeForks(link, ownForkCount, packImport.getForkTipCount());
         long cost = packImport.takeCost();
         replica.recordImportCost(connection, cost);
@@ -102,6 +95,18 @@ final class RoomImporter {
             connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
         }
         return cost;
+    }
+
+    /** Merges the forks of a committed pack, or keeps its {@code bytes} for other peers. */
+    void prepareForwarding(PackImport packImport, LogRange range, byte[] bytes) {
+        if (needsMerge(packImport)) {
+            context.rooms().mergeTips(room);
+            // The pack waits for the merge event, so that no other server receives the fork tips uncited.
+            replica.getSendLimit().extendUnsyncedRange(range.getStartPosition());
+        } else if (packImport.getNewCount() == PackCodec.readEventCount(bytes)
+                && bytes.length <= packImport.getWeight()) {
+            replica.getPacks().addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
+        }
     }
 
     private boolean needsMerge(PackImport packImport) {

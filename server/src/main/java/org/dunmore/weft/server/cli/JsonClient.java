@@ -49,25 +49,57 @@ record JsonClient(String baseUrl, String token) {
         return sendRequest(method, path, body, TIMEOUT_MILLIS);
     }
 
+    JsonNode postBytes(String path, byte[] body) {
+        try {
+            return readResponse(openRequest("POST", path, "application/octet-stream", body, 0));
+        } catch (IOException e) {
+            throw createConnectionError(e);
+        }
+    }
+
+    /** Returns the body of a response that is not JSON. */
+    InputStream openStream(String path) {
+        try {
+            HttpURLConnection connection = openRequest("GET", path, "", null, TIMEOUT_MILLIS);
+            if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+                readResponse(connection);
+            }
+            return connection.getInputStream();
+        } catch (IOException e) {
+            throw createConnectionError(e);
+        }
+    }
+
     private JsonNode sendRequest(String method, String path, @Nullable Map<String, ?> body, int readTimeoutMillis) {
         try {
-            HttpURLConnection connection =
-                    (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(TIMEOUT_MILLIS);
-            connection.setReadTimeout(readTimeoutMillis);
-            connection.setInstanceFollowRedirects(false);
-            connection.setRequestMethod(method);
-            connection.setRequestProperty("Authorization", "Bearer " + token);
-            if (body != null) {
-                connection.setDoOutput(true);
-                connection.setRequestProperty("Content-Type", "application/json");
-                connection.getOutputStream().write(Json.MAPPER.writeValueAsBytes(body));
-            }
-            return readResponse(connection);
+            byte[] bytes = body == null ? null : Json.MAPPER.writeValueAsBytes(body);
+            return readResponse(openRequest(method, path, "application/json", bytes, readTimeoutMillis));
         } catch (IOException e) {
-            throw new ConfigException(
-                    "no answer from " + baseUrl + " (" + e.getMessage() + "); is the server running?", e);
+            throw createConnectionError(e);
         }
+    }
+
+    private HttpURLConnection openRequest(
+            String method, String path, String contentType, byte @Nullable [] body, int readTimeoutMillis)
+            throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(baseUrl + path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(readTimeoutMillis);
+        connection.setInstanceFollowRedirects(false);
+        connection.setRequestMethod(method);
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        if (body != null) {
+            connection.setDoOutput(true);
+            connection.setRequestProperty("Content-Type", contentType);
+            connection.getOutputStream().write(body);
+        }
+        return connection;
+    }
+
+    private ConfigException createConnectionError(IOException cause) {
+        return new ConfigException(
+                "no answer from " + baseUrl + " (" + cause.getMessage() + "); is the server running?", cause);
     }
 
     private static JsonNode readResponse(HttpURLConnection connection) throws IOException {

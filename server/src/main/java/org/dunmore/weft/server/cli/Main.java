@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             DataCommand.Backup.class,
             DataCommand.Restore.class,
             DataCommand.Verify.class,
+            BundleCommand.class,
             EraseCommand.class,
             DoctorCommand.class
         })

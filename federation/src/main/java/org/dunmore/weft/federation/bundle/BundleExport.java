@@ -1,0 +1,123 @@
+package org.dunmore.weft.federation.bundle;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Gatherers;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.reconcile.OfflinePackExport;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Produces the bytes of one bundle, a record at a time. */
+public final class BundleExport {
+    static final int MAX_RECEIPTS_PER_RECORD = 1024;
+
+    /** What the bundle holds so far. {@code inviteCount} includes updates and withdrawals. */
+    public record Summary(boolean complete, int roomCount, long eventCount, int inviteCount) {}
+
+    private final Bundles bundles;
+    private final String serverName;
+    private final boolean wholeHistory;
+    private final BundleCipher cipher;
+    private final ArrayDeque<BundleRecord> records = new ArrayDeque<>();
+    private final ArrayDeque<RoomReplica> unexaminedRooms;
+    private final SequencedMap<RoomId, OfflinePackExport> rooms = new LinkedHashMap<>();
+    private final int inviteCount;
+    private @Nullable OfflinePackExport currentRoom;
+    private boolean headerWritten;
+    private boolean roomsListed;
+    private boolean ended;
+    private int roomCount;
+    private long eventCount;
+
+    BundleExport(Bundles bundles, ServerCertificate recipient, boolean wholeHistory) {
+        this.bundles = bundles;
+        this.wholeHistory = wholeHistory;
+        serverName = recipient.name();
+        cipher = BundleCipher.createForWriting(recipient.key());
+        unexaminedRooms = new ArrayDeque<>(bundles.replicator.getReplicas());
+        ServerIdentity identity = bundles.context.identity();
+        records.add(new BundleRecord(
+                BundleRecord.WRITER,
+                new ByteWriter()
+                        .writeSizedBytes(identity.certificate().encoded())
+                        .writeBytes(identity.signingKey().sign(cipher.getSignedBytes()))
+                        .toByteArray()));
+        bundles.directory.listRecords().stream()
+                .gather(Gatherers.windowFixed(DirectoryRecords.MAX_RECORDS))
+                .forEach(batch -> records.add(BundleRecord.fromMessage(new DirectoryRecords(batch))));
+        bundles.receipts.listOwnAnswers(serverName).stream()
+                .gather(Gatherers.windowFixed(MAX_RECEIPTS_PER_RECORD))
+                .forEach(batch -> {
+                    ByteWriter payload = new ByteWriter();
+                    batch.forEach(payload::writeBytes);
+                    records.add(new BundleRecord(BundleRecord.RECEIPTS, payload.toByteArray()));
+                });
+        List<Message> invites = bundles.memberEvents.collectPendingInvites(
+                serverName, message -> bundles.receipts.findPeerAnswer(serverName, message));
+        invites.forEach(invite -> records.add(BundleRecord.fromMessage(invite)));
+        inviteCount = invites.size();
+    }
+
+    /** Runs one slice, and returns the bundle's next bytes, which may be none. Returns null after the last. */
+    public byte @Nullable [] readChunk() {
+        if (!headerWritten) {
+            headerWritten = true;
+            return cipher.getHeader();
+        }
+        if (records.isEmpty()) {
+            if (ended) {
+                return null;
+            }
+            prepareRecord();
+        }
+        return records.isEmpty() ? new byte[0] : records.remove().encryptWith(cipher);
+    }
+
+    public Summary getSummary() {
+        return new Summary(ended, roomCount, eventCount, inviteCount);
+    }
+
+    private void prepareRecord() {
+        if (!unexaminedRooms.isEmpty()) {
+            examineRoom(unexaminedRooms.remove());
+        } else if (!roomsListed) {
+            roomsListed = true;
+            roomCount = rooms.size();
+            records.add(new BundleRecord(
+                    BundleRecord.ROOM_LIST,
+                    new ByteWriter().writeList(rooms.keySet(), RoomId::write).toByteArray()));
+        } else if (currentRoom != null && currentRoom.hasWork()) {
+            byte[] pack = currentRoom.readPack();
+            if (pack != null) {
+                eventCount += PackCodec.readEventCount(pack);
+                records.add(new BundleRecord(BundleRecord.PACK, pack));
+            }
+        } else if (!rooms.isEmpty()) {
+            Map.Entry<RoomId, OfflinePackExport> next = rooms.pollFirstEntry();
+            currentRoom = next.getValue();
+            records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
+        } else {
+            ended = true;
+            records.add(new BundleRecord(BundleRecord.END, new byte[0]));
+        }
+    }
+
+    private void examineRoom(RoomReplica replica) {
+        OfflinePackExport export = wholeHistory
+                ? OfflinePackExport.openExport(replica, serverName, List.of(), new int[0])
+                : bundles.holdings.openExport(replica, serverName);
+        if (export != null) {
+            rooms.put(replica.getRoom().getId(), export);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+package org.dunmore.weft.federation.bundle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Origin;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.reconcile.OfflinePackImport;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.InviteStatus;
+import org.dunmore.weft.federation.wire.Message.InviteUpdate;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Imports one bundle as its bytes arrive. Each record is authenticated by itself, so those before any damage count. */
+public final class BundleImport {
+    private static final int MAX_ROOMS = 65_536;
+
+    /**
+     * What the import has taken.
+     *
+     * @param writer null until the writer is authenticated
+     * @param failure why the bundle was not read to its end, or null
+     * @param inviteCount the new invites, updates and withdrawals
+     * @param refusedInviteCount the invites for which the inbox had no space
+     */
+    public record Report(
+            @Nullable String writer,
+            @Nullable String failure,
+            int roomCount,
+            long newEventCount,
+            long duplicateEventCount,
+            int inviteCount,
+            int refusedInviteCount,
+            List<IncompleteRoom> incompleteRooms) {}
+
+    /** A room in which this server lacks events that the writer holds, or may lack some. */
+    public record IncompleteRoom(String roomId, String reason) {}
+
+    private final Bundles bundles;
+    private final RecordReader reader;
+    private final Set<RoomId> unreadRoomIds = new LinkedHashSet<>();
+    private final List<IncompleteRoom> incompleteRooms = new ArrayList<>();
+    private @Nullable String writerName;
+    private Message.@Nullable Heads currentRoom;
+    private @Nullable OfflinePackImport currentPack;
+    private @Nullable String packFailure;
+    private @Nullable String failure;
+    private boolean ended;
+    private int roomCount;
+    private int packEventCount;
+    private long newEventCount;
+    private long duplicateEventCount;
+    private int inviteCount;
+    private int refusedInviteCount;
+
+    BundleImport(Bundles bundles) {
+        this.bundles = bundles;
+        reader = new RecordReader(bundles.context.identity().signingKey());
+    }
+
+    /** Adds the bundle's next bytes. The caller must then call {@link #runSlice} until it returns false. */
+    public void addBytes(byte[] bytes) {
+        if (!ended) {
+            reader.addBytes(bytes);
+        }
+    }
+
+    /** Returns whether work remains on the bytes added so far. */
+    public boolean runSlice() {
+        if (currentPack != null) {
+            advancePack(currentPack);
+            return true;
+        }
+        try {
+            BundleRecord record = ended ? null : reader.readRecord();
+            if (record != null) {
+                applyRecord(record);
+            }
+            return record != null;
+        } catch (MalformedDataException e) {
+            failure = e.getMessage();
+            ended = true;
+            return false;
+        }
+    }
+
+    /** Returns whether further bytes are ignored, after the last record or a damaged one. */
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    public long getNewEventCount() {
+        return newEventCount;
+    }
+
+    /** Ends the import at the end of the file. */
+    public Report finishImport() {
+        if (!ended) {
+            ended = true;
+            failure = writerName == null ? "the file is too short to be a bundle" : "the bundle is truncated";
+        }
+        finishRoom();
+        unreadRoomIds.forEach(roomId -> incompleteRooms.add(new IncompleteRoom(roomId.toString(), "not read")));
+        unreadRoomIds.clear();
+        return new Report(
+                writerName,
+                failure,
+                roomCount,
+                newEventCount,
+                duplicateEventCount,
+                inviteCount,
+                refusedInviteCount,
+                List.copyOf(incompleteRooms));
+    }
+
+    private void applyRecord(BundleRecord record) {
+        ByteReader payload = new ByteReader(record.payload());
+        String writer = writerName;
+        if (writer == null) {
+            writerName = authenticateWriter(record.type(), payload);
+            return;
+        }
+        switch (record.type()) {
+            case BundleRecord.ROOM_LIST ->
+                applyRoomList(writer, payload.readList(MAX_ROOMS, "room count", RoomId::read));
+            case BundleRecord.MESSAGE -> applyMessage(writer, MessageCodec.decode(record.payload()));
+            case BundleRecord.RECEIPTS -> {
+                if (payload.getRemaining() > BundleExport.MAX_RECEIPTS_PER_RECORD * (Sha256.BYTES + 1)) {
+                    throw new MalformedDataException(
+                            "a record has over " + BundleExport.MAX_RECEIPTS_PER_RECORD + " receipts");
+                }
+                bundles.receipts.storePeerAnswers(writer, payload);
+            }
+            case BundleRecord.PACK -> startPack(writer, record.payload());
+            case BundleRecord.END -> ended = true;
+            default -> {
+                // A record of a later version is skipped.
+            }
+        }
+    }
+
+    private String authenticateWriter(int recordType, ByteReader payload) {
+        if (recordType != BundleRecord.WRITER) {
+            throw new MalformedDataException("the bundle's first record does not name its writer");
+        }
+        ServerCertificate certificate = bundles.context
+                .trustRoot()
+                .verifyCertificate(payload.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"));
+        if (!Ed25519.verifySignature(
+                certificate.key(), reader.getSignedBytes(), payload.readBytes(Ed25519.SIGNATURE_BYTES))) {
+            throw new MalformedDataException("the bundle is not signed by " + certificate.name());
+        }
+        bundles.requireCurrent(certificate);
+        return certificate.name();
+    }
+
+    /** A member that does not list a shared room has lost it, so the return bundle must hold all of it. */
+    private void applyRoomList(String writer, List<RoomId> roomIds) {
+        if (roomCount > 0) {
+            throw new MalformedDataException("the bundle has a second room list");
+        }
+        unreadRoomIds.addAll(roomIds);
+        roomCount = unreadRoomIds.size();
+        for (RoomReplica replica : bundles.replicator.getReplicas()) {
+            if (replica.isMember(writer)
+                    && !unreadRoomIds.contains(replica.getRoom().getId())) {
+                bundles.holdings.storeHeads(replica.getRoom(), writer, List.of());
+            }
+        }
+    }
+
+    private void applyMessage(String writer, Message message) {
+        switch (message) {
+            case DirectoryRecords records -> bundles.directory.handleRecords(records);
+            case Invite _, InviteUpdate _ -> {
+                InviteStatus status = bundles.receipts.applyOnce(writer, message);
+                if (status == InviteStatus.INBOX_FULL) {
+                    refusedInviteCount++;
+                } else if (status != null) {
+                    inviteCount++;
+                }
+            }
+            case Message.Heads heads -> {
+                finishRoom();
+                if (!unreadRoomIds.remove(heads.roomId())) {
+                    throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
+                }
+                currentRoom = heads;
+            }
+            default -> {}
+        }
+    }
+
+    private void startPack(String writer, byte[] bytes) {
+        if (currentRoom == null) {
+            throw new MalformedDataException("the bundle has a pack before the heads of its room");
+        }
+        if (packFailure == null) {
+            packEventCount = PackCodec.readEventCount(bytes);
+            currentPack = new OfflinePackImport(bundles.replicator.openReplica(currentRoom.roomId()), writer, bytes);
+        }
+    }
+
+    private void advancePack(OfflinePackImport pack) {
+        if (!pack.runSlice()) {
+            currentPack = null;
+            packFailure = pack.getFailure();
+            newEventCount += pack.getNewCount();
+            duplicateEventCount += packFailure == null ? packEventCount - pack.getNewCount() : 0;
+        }
+    }
+
+    private void finishRoom() {
+        Message.Heads heads = currentRoom;
+        if (heads == null) {
+            return;
+        }
+        Room room = bundles.context.rooms().findRoom(heads.roomId());
+        if (room != null) {
+            bundles.holdings.storeHeads(room, requireNonNull(writerName), heads.heads());
+        }
+        long missingCount = countMissingEvents(room, heads.heads());
+        if (missingCount > 0 || packFailure != null) {
+            incompleteRooms.add(new IncompleteRoom(
+                    heads.roomId().toString(),
+                    "at least " + missingCount + " events are missing"
+                            + (packFailure == null ? "" : "; a pack was refused: " + packFailure)));
+        }
+        currentRoom = null;
+        packFailure = null;
+    }
+
+    /** Returns a lower bound, which is exact unless a chain has forked. */
+    private static long countMissingEvents(@Nullable Room room, List<Head> heads) {
+        Map<ServerKey, Integer> countsByOrigin = new HashMap<>();
+        for (Head head : heads) {
+            Origin origin = room == null ? null : room.getChains().findOrigin(head.origin());
+            if (room == null || origin == null || room.findPosition(head.id(), origin) < 0) {
+                int heldSequence = origin == null
+                        ? 0
+                        : origin.getBranches().stream()
+                                .mapToInt(Branch::getHeadSequence)
+                                .max()
+                                .orElse(0);
+                countsByOrigin.merge(head.origin(), Math.max(1, head.sequence() - heldSequence), Math::max);
+            }
+        }
+        return countsByOrigin.values().stream().mapToLong(Integer::longValue).sum();
+    }
+}

@@ -1,0 +1,31 @@
+package org.dunmore.weft.federation.bundle;
+
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+
+/** The plaintext of one record of a bundle: a type byte and a payload. docs/bundles.md defines the payloads. */
+record BundleRecord(int type, byte[] payload) {
+    static final int WRITER = 1;
+    static final int ROOM_LIST = 2;
+    static final int MESSAGE = 3;
+    static final int RECEIPTS = 4;
+    static final int PACK = 5;
+    static final int END = 6;
+
+    static BundleRecord fromMessage(Message message) {
+        return new BundleRecord(MESSAGE, MessageCodec.encode(message));
+    }
+
+    /** Returns the length of the ciphertext, and the ciphertext. */
+    byte[] encryptWith(BundleCipher cipher) {
+        byte[] ciphertext = cipher.encryptRecord(new ByteWriter(1 + payload.length)
+                .writeByte(type)
+                .writeBytes(payload)
+                .toByteArray());
+        return new ByteWriter(Integer.BYTES + ciphertext.length)
+                .writeInt(ciphertext.length)
+                .writeBytes(ciphertext)
+                .toByteArray();
+    }
+}

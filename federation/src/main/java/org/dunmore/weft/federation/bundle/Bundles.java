@@ -1,0 +1,96 @@
+package org.dunmore.weft.federation.bundle;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.gateway.InviteInbox;
+import org.dunmore.weft.federation.gateway.MemberEventDelivery;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the exports and imports of one server's bundles. Use it on the protocol's thread. */
+public final class Bundles {
+    final NodeContext context;
+    final Directory directory;
+    final Replicator replicator;
+    final KnownHoldings holdings;
+    final InviteReceipts receipts;
+    final MemberEventDelivery memberEvents;
+    private final InviteInbox inbox;
+
+    public Bundles(
+            NodeContext context,
+            Directory directory,
+            Replicator replicator,
+            InviteInbox inbox,
+            MemberEventDelivery memberEvents) {
+        this.context = context;
+        this.directory = directory;
+        this.replicator = replicator;
+        this.inbox = inbox;
+        this.memberEvents = memberEvents;
+        holdings = new KnownHoldings(context.store());
+        receipts = new InviteReceipts(context.store(), inbox);
+    }
+
+    /**
+     * Starts a bundle for {@code serverName}. Throws {@link MalformedDataException} if it has no valid, current certificate.
+     *
+     * @param encodedCertificate the recipient's certificate, or null for the one in the directory
+     * @param wholeHistory whether to include what the recipient is known to hold
+     */
+    public BundleExport startExport(String serverName, byte @Nullable [] encodedCertificate, boolean wholeHistory) {
+        if (serverName.equals(context.getServerName())) {
+            throw new MalformedDataException(
+                    serverName + " is this server; name the server that will import the bundle");
+        }
+        ServerCertificate recipient = encodedCertificate == null
+                ? directory.findCertificate(serverName)
+                : context.trustRoot().verifyCertificate(encodedCertificate);
+        if (recipient == null) {
+            throw new MalformedDataException("this server has no certificate of " + serverName
+                    + "; check the name, or pass its server.crt with --certificate");
+        }
+        if (!recipient.name().equals(serverName)) {
+            throw new MalformedDataException("the certificate is for " + recipient.name() + ", not for " + serverName);
+        }
+        requireCurrent(recipient);
+        return new BundleExport(this, recipient, wholeHistory);
+    }
+
+    public BundleImport startImport() {
+        return new BundleImport(this);
+    }
+
+    /** Records what a member holds, so that the first bundle after its link fails omits that. */
+    public void handleAnnounce(String serverName, Announce announce) {
+        RoomReplica replica = replicator.findReplica(announce.roomId());
+        if (replica != null && replica.isMember(serverName)) {
+            holdings.recordTips(replica.getRoom().getId(), serverName, announce.tips());
+        }
+    }
+
+    /** Returns whether a bundle brought the history with a pending invite of {@code userId}, and no member is connected. */
+    public boolean canAnswerInviteOffline(RoomId roomId, String userId) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return replica != null
+                && !replica.isJoined()
+                && holdings.hasStoredHeads(roomId)
+                && replica.getRoom().getCurrentState().getMembership(userId) == Membership.INVITE
+                && !inbox.isInviteWithdrawn(userId, roomId)
+                && replica.getMembers().stream().noneMatch(Peer::isConnected);
+    }
+
+    void requireCurrent(ServerCertificate certificate) {
+        if (!directory.isCurrent(certificate)) {
+            throw new MalformedDataException("generation " + certificate.generation() + " of the key of "
+                    + certificate.name() + " is revoked or replaced");
+        }
+    }
+}

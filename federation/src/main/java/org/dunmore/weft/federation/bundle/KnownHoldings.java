@@ -1,0 +1,87 @@
+package org.dunmore.weft.federation.bundle;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.reconcile.OfflinePackExport;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.wire.Message.Heads;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.jspecify.annotations.Nullable;
+
+/** What other servers were last known to hold of each room. A written bundle changes nothing, because it may be lost. */
+final class KnownHoldings {
+    private record Key(RoomId roomId, String serverName) {}
+
+    private final KeyValueStore store;
+    private final Map<Key, List<EventId>> announcedTips = new HashMap<>();
+
+    KnownHoldings(KeyValueStore store) {
+        this.store = store;
+    }
+
+    void recordTips(RoomId roomId, String serverName, List<EventId> tips) {
+        announcedTips.put(new Key(roomId, serverName), tips);
+    }
+
+    /** Replaces all earlier knowledge with the {@code heads} of a bundle: its writer may have lost data since. */
+    void storeHeads(Room room, String serverName, List<Head> heads) {
+        announcedTips.remove(new Key(room.getId(), serverName));
+        store.put(
+                createPrefix(room.getId()).writeString(serverName).toByteArray(),
+                new ByteWriter()
+                        .writeInt(room.getLength())
+                        .writeBytes(MessageCodec.encode(new Heads(room.getId(), heads)))
+                        .toByteArray());
+    }
+
+    /** Returns whether an imported bundle has covered the room. */
+    boolean hasStoredHeads(RoomId roomId) {
+        boolean[] found = {false};
+        store.scanPrefix(createPrefix(roomId).toByteArray(), (_, _) -> {
+            found[0] = true;
+            return false;
+        });
+        return found[0];
+    }
+
+    /** Opens an export that omits the stored heads, and the past of the server's later events and announced tips. */
+    @Nullable
+    OfflinePackExport openExport(RoomReplica replica, String serverName) {
+        Room room = replica.getRoom();
+        byte[] value =
+                store.get(createPrefix(room.getId()).writeString(serverName).toByteArray());
+        int lengthAtImport = value == null ? 0 : ByteReader.getInt(value, 0);
+        List<Head> heads = value == null
+                ? List.of()
+                : ((Heads) MessageCodec.decode(Arrays.copyOfRange(value, Integer.BYTES, value.length))).heads();
+        IntStream authoredPositions = room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(serverName))
+                .mapToInt(origin -> origin.getLatestBranch().getHeadPosition())
+                .filter(position -> position >= lengthAtImport);
+        IntStream tipPositions = announcedTips.getOrDefault(new Key(room.getId(), serverName), List.of()).stream()
+                .mapToInt(room::findPosition)
+                .filter(position -> position >= 0);
+        return OfflinePackExport.openExport(
+                replica,
+                serverName,
+                heads,
+                IntStream.concat(authoredPositions, tipPositions).toArray());
+    }
+
+    private static ByteWriter createPrefix(RoomId roomId) {
+        ByteWriter key = Table.BUNDLE_HEADS.startKey();
+        roomId.write(key);
+        return key;
+    }
+}

@@ -1,0 +1,141 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** The heads and packs of one room for a server without a connection, by its read rights when this was created. */
+public final class OfflinePackExport {
+    private final Room room;
+    private final PackStore packs;
+    private final EventSet held;
+    private final List<Head> heads;
+
+    /** Null if the recipient may read the whole log. */
+    private final @Nullable EventSet permitted;
+
+    private final int limit;
+    private int cursor;
+
+    private OfflinePackExport(RoomReplica replica, EventSet held, List<Head> heads, @Nullable EventSet permitted) {
+        room = replica.getRoom();
+        packs = replica.getPacks();
+        limit = replica.getSendLimit().getSendableLength();
+        cursor = held.findFirstGapBound();
+        this.held = held;
+        this.permitted = permitted;
+        this.heads = heads.stream().flatMap(this::rewindToLimit).toList();
+    }
+
+    /**
+     * Returns null if {@code serverName} may read nothing of the room.
+     *
+     * @param peerHeads the heads that the recipient last reported
+     * @param heldPositions further events that it holds
+     */
+    public static @Nullable OfflinePackExport openExport(
+            RoomReplica replica, String serverName, List<Head> peerHeads, int[] heldPositions) {
+        Room room = replica.getRoom();
+        ReadRights rights = new ReadRights(room);
+        rights.refreshState();
+        if (rights.isJoined(serverName) || hasInvitedUser(replica, serverName)) {
+            List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
+            return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
+        }
+        int removalPosition = rights.findRemovalPosition(serverName);
+        if (removalPosition < 0 || removalPosition >= replica.getSendLimit().getSendableLength()) {
+            return null;
+        }
+        EventSet held = computeHeldEvents(room, peerHeads, heldPositions);
+        StoredEvent removal = room.getEvent(removalPosition);
+        EventSet past = EventSet.computeCausalPast(room, removalPosition);
+        OfflinePackExport export = new OfflinePackExport(replica, held, List.of(createHead(room, removal, true)), past);
+        if (held.contains(removal) || !past.isProvableTo(held)) {
+            export.cursor = export.limit;
+        }
+        return export;
+    }
+
+    /** Returns what the recipient holds once it has imported every pack. */
+    public List<Head> getHeads() {
+        return heads;
+    }
+
+    public boolean hasWork() {
+        return cursor < limit;
+    }
+
+    /** Returns the next encoded pack, or null if this slice of the log has nothing for the recipient. */
+    public byte @Nullable [] readPack() {
+        EncodedPack stored = packs.findStoredPack(cursor);
+        if (stored != null && stored.range().isSubsetOf(held)) {
+            cursor = stored.range().getEndPosition();
+            return null;
+        }
+        if (stored != null
+                && permitted == null
+                && stored.range().getEndPosition() <= limit
+                && !stored.range().intersects(held)) {
+            cursor = stored.range().getEndPosition();
+            return stored.bytes().get();
+        }
+        PackBuilder.Result result = PackBuilder.buildPack(
+                room,
+                cursor,
+                packs.findNextPackStart(cursor, limit),
+                OutboundStream.MAX_TARGET_COUNT,
+                OutboundStream.MAX_TARGET_COUNT * OutboundStream.MAX_MEAN_CONTENT_BYTES,
+                event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
+        cursor = result.endPosition();
+        Pack pack = result.pack();
+        return pack == null ? null : PackCodec.encode(pack);
+    }
+
+    /** Returns whether a local user has invited a user of {@code serverName}, who needs the history to join. */
+    private static boolean hasInvitedUser(RoomReplica replica, String serverName) {
+        boolean[] invited = {false};
+        replica.getRoom()
+                .getCurrentState()
+                .forEach(event -> invited[0] |= event.getMembership() == Membership.INVITE
+                        && Identifiers.isUserOfServer(event.getStateKey(), serverName)
+                        && Identifiers.isUserOfServer(event.getSender(), replica.getServerName()));
+        return invited[0];
+    }
+
+    private static EventSet computeHeldEvents(Room room, List<Head> peerHeads, int[] heldPositions) {
+        EventSet held = new PeerHoldings(room, peerHeads).getEvents();
+        IntStream.of(heldPositions).forEach(position -> held.add(room.getEvent(position)));
+        IntStream headPositions = peerHeads.stream().filter(Head::exact).mapToInt(head -> room.findPosition(head.id()));
+        held.addAncestors(IntStream.concat(IntStream.of(heldPositions), headPositions)
+                        .max()
+                        .orElse(-1)
+                + 1);
+        return held;
+    }
+
+    /** Returns the last event of the chain of {@code head} that is below {@link #limit}, if there is one. */
+    private Stream<Head> rewindToLimit(Head head) {
+        if (limit == room.getLength()) {
+            return Stream.of(head);
+        }
+        StoredEvent event = room.getEvent(room.findPosition(head.id()));
+        while (event.getPosition() >= limit && event.getSequence() > 1) {
+            event = room.getEvent(event.getParentPositions()[0]);
+        }
+        return event.getPosition() < limit ? Stream.of(createHead(room, event, head.exact())) : Stream.of();
+    }
+
+    private static Head createHead(Room room, StoredEvent event, boolean exact) {
+        return new Head(room.getOrigin(event).getCertificate().key(), event.getSequence(), event.getId(), exact);
+    }
+}

@@ -1,0 +1,87 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.PackImport;
+import org.jspecify.annotations.Nullable;
+
+/** Imports one pack that did not arrive on a connection, in slices and in turn with the room's streams. */
+public final class OfflinePackImport implements PackSource {
+    private static final int HASHING_SLICE_EVENTS = 1024;
+
+    private final RoomReplica replica;
+    private final RoomImporter importer;
+    private final String serverName;
+    private final byte[] bytes;
+    private @Nullable PackImport currentImport;
+    private boolean done;
+    private int newCount;
+    private @Nullable String failure;
+
+    /** {@code serverName} is the authenticated sender of the encoded pack {@code bytes}. */
+    public OfflinePackImport(RoomReplica replica, String serverName, byte[] bytes) {
+        this.replica = replica;
+        this.serverName = serverName;
+        this.bytes = bytes;
+        importer = replica.getImporter();
+    }
+
+    /** Returns whether work remains. The caller must continue until none does, because the room's sends may be waiting. */
+    public boolean runSlice() {
+        if (done) {
+            return false;
+        }
+        PackSource authorizing = importer.getAuthorizingStream();
+        if (authorizing != null && !equals(authorizing)) {
+            authorizing.runBorrowedSlice();
+            return true;
+        }
+        try {
+            advanceImport();
+        } catch (MalformedDataException e) {
+            importer.endAuthorization(this);
+            failure = e.getMessage();
+            done = true;
+        }
+        return !done;
+    }
+
+    public int getNewCount() {
+        return newCount;
+    }
+
+    /** Returns why the pack was refused, or null. */
+    public @Nullable String getFailure() {
+        return failure;
+    }
+
+    @Override
+    public String getServerName() {
+        return serverName;
+    }
+
+    @Override
+    public long runBorrowedSlice() {
+        runSlice();
+        return InboundStream.BORROWED_SLICE_COST;
+    }
+
+    private void advanceImport() {
+        if (currentImport == null || currentImport.isAborted()) {
+            importer.endAuthorization(this);
+            currentImport = importer.startImport(bytes);
+        }
+        PackImport packImport = currentImport;
+        PackImport.Resolution resolution = packImport.resolveReferences();
+        if (resolution == PackImport.Resolution.MISSING_PARENTS) {
+            throw new MalformedDataException("its events cite events that this server lacks");
+        }
+        if (resolution == PackImport.Resolution.COMPLETE
+                && packImport.hashEvents(HASHING_SLICE_EVENTS)
+                && importer.authorizeSlice(this, packImport)) {
+            importer.endAuthorization(this);
+            importer.prepareForwarding(packImport, replica.getSendLimit().commitImport(packImport), bytes);
+            newCount = packImport.getNewCount();
+            done = true;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package org.dunmore.weft.server.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BundleCommandTest extends FederationFixture {
+    private int bundleCount;
+
+    @Test
+    void bundlesHealASplitWithErasuresAndTheReturnTripIsMinimal() throws Exception {
+        JsonClient bob = addSouth();
+        disconnectSouth();
+        TrainingRun.createRoom(alice, "without south");
+        String secret = alice.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/1",
+                        Map.of("msgtype", "m.text", "body", "secret"))
+                .path("event_id")
+                .asString();
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + secret + "/2", Map.of());
+        runOn("north", "erase");
+        TrainingRun.sendMessages(alice, roomId, 30);
+        TrainingRun.sendMessages(bob, roomId, 7);
+
+        Path outbound = exportBundle("north", "south");
+        assertThat(Files.readString(outbound, ISO_8859_1)).doesNotContain("north", "south", "Message");
+        assertThat(importBundle("south", outbound)).contains("33 new events (0 already held) of 1 rooms");
+        assertThat(importBundle("south", outbound)).contains(" 0 new events (33 already held)");
+        federation.stopServer("south");
+        federation.startServer("south");
+        assertThat(transferBundle("south", "north")).contains("7 new events (0 already held)");
+        assertThat(getSummary("north")).isEqualTo(getSummary("south"));
+        assertThat(transferBundle("north", "south")).contains(" 0 new events (0 already held)");
+        assertThat(runOn("south", "erase")).doesNotContain("Still stored");
+    }
+
+    @Test
+    void aDamagedBundleIsImportedUpToTheDamage() throws Exception {
+        addSouth();
+        disconnectSouth();
+        TrainingRun.sendMessages(alice, roomId, 5);
+        Path older = exportBundle("north", "south");
+        TrainingRun.sendMessages(alice, roomId, 5);
+        Path newer = exportBundle("north", "south");
+        byte[] bytes = Files.readAllBytes(newer);
+
+        assertThatThrownBy(() -> importBundle("north", newer)).hasMessageContaining("written for another server");
+        assertThatThrownBy(() -> runOn("north", "bundle", "export", "south", newer))
+                .hasMessageContaining("already exists");
+        assertThatThrownBy(() -> exportBundle("north", "west")).hasMessageContaining("no certificate of west");
+        assertThatThrownBy(() -> importBytes(new byte[0])).hasMessageContaining("too short");
+        assertThatThrownBy(() -> importBytes(new byte[100])).hasMessageContaining("not a bundle");
+        assertThatThrownBy(() -> importBytes(Arrays.copyOf(bytes, bytes.length - 40)))
+                .hasMessageContainingAll("truncated", roomId + ": at least 10 events are missing");
+        for (int offset = 0; offset < bytes.length; offset += 23) {
+            byte[] altered = bytes.clone();
+            altered[offset] ^= 1;
+            assertThatThrownBy(() -> importBytes(altered))
+                    .message()
+                    .containsAnyOf("damaged", "truncated", "too short", "not a bundle");
+        }
+        importBundle("south", newer);
+        assertThat(importBundle("south", older)).contains(" 0 new events (5 already held)");
+        assertThat(getSummary("north")).isEqualTo(getSummary("south"));
+    }
+
+    @Test
+    void aUserIsInvitedJoinsAndIsRemovedWithoutALink() throws Exception {
+        federation.addServer("south");
+        JsonClient bob = federation.registerUser("south", "bob");
+        disconnectSouth();
+        String declinedRoomId = TrainingRun.createRoom(alice, "declined");
+        for (String id : List.of(roomId, declinedRoomId)) {
+            alice.post("/rooms/" + id + "/invite", Map.of("user_id", "@bob:south"));
+        }
+        Path invites = exportBundle("north", "south", "--certificate", directory.resolve("south/server.crt"));
+        assertThat(importBundle("south", invites)).contains("2 invites");
+        assertThat(bob.get("/sync").at("/rooms/invite").propertyNames()).containsOnly(roomId, declinedRoomId);
+
+        transferBundle("south", "north");
+        assertThat(runOn("north", "bundle", "export", "south", directory.resolve("confirmed")))
+                .contains(" 0 invites");
+
+        TrainingRun.joinRoom(bob, roomId, "north");
+        bob.post("/rooms/" + declinedRoomId + "/leave", Map.of());
+        assertThat(importBundle("south", invites)).contains(" 0 invites");
+        assertThat(bob.get("/sync").at("/rooms/invite")).isEmpty();
+        assertThat(transferBundle("south", "north")).contains("2 new events (0 already held)");
+        assertThat(alice.get("/rooms/" + roomId + "/joined_members")
+                        .path("joined")
+                        .propertyNames())
+                .contains("@bob:south");
+
+        alice.post("/rooms/" + roomId + "/kick", Map.of("user_id", "@bob:south"));
+        TrainingRun.sendMessages(alice, roomId, 3);
+        Path removal = directory.resolve("removal");
+        assertThat(runOn("north", "bundle", "export", "south", removal)).contains(": 1 events");
+        importBundle("south", removal);
+        assertThat(bob.get("/joined_rooms").path("joined_rooms")).isEmpty();
+    }
+
+    @Test
+    void aWipedServerGetsItsRoomsBackAfterAReturnTrip() throws Exception {
+        addSouth();
+        disconnectSouth();
+        federation.stopServer("south");
+        Files.move(directory.resolve("south/data"), directory.resolve("lost-data"));
+        federation.startServer("south");
+        TrainingRun.sendMessages(alice, roomId, 1);
+
+        assertThatThrownBy(() -> transferBundle("north", "south"))
+                .hasMessageContaining("cite events that this server lacks");
+        transferBundle("south", "north");
+        transferBundle("north", "south");
+        assertThat(getSummary("north")).isEqualTo(getSummary("south"));
+        assertThat(importBundle("south", exportBundle("north", "south", "--all")))
+                .contains("(" + getSummary("north").path("event_count") + " already held)");
+    }
+
+    @Test
+    void aBundleCarriesARevocationAndTheRevokedKeyCanNeitherWriteNorRead() throws Exception {
+        addSouth();
+        disconnectSouth();
+        federation.stopServer("south");
+        federation.addServer("west");
+        Path revoked = exportBundle("west", "south", "--certificate", directory.resolve("south/server.crt"));
+        federation.stopServer("west");
+        federation.startServer("south");
+        Path revocation = directory.resolve("west.revocation");
+        LocalFederation.runCommand(
+                "federation",
+                "revoke",
+                "west",
+                "--generation",
+                1,
+                "--output",
+                revocation,
+                "--dir",
+                federation.getRootDirectory());
+        runOn("north", "key", "announce-revocation", revocation);
+
+        transferBundle("north", "south");
+        assertThatThrownBy(() -> importBundle("south", revoked))
+                .hasMessageContainingAll("revoked", "nothing was imported");
+        assertThatThrownBy(() -> exportBundle("south", "west", "--certificate", directory.resolve("west/server.crt")))
+                .hasMessageContaining("revoked");
+    }
+
+    /** No server has an address, so only its seeds let south reach another. */
+    private void disconnectSouth() throws IOException {
+        federation.stopServer("south");
+        Path file = federation.getConfigFile("south");
+        Files.writeString(file, Files.readString(file).replaceAll("(?m)^seeds = .*", ""));
+        federation.startServer("south");
+    }
+
+    private Path exportBundle(String writer, String recipient, Object... options) {
+        Path file = directory.resolve("bundle-" + bundleCount++);
+        runOn(
+                writer,
+                Stream.concat(Stream.of("bundle", "export", recipient, file), Stream.of(options))
+                        .toArray());
+        return file;
+    }
+
+    private String importBundle(String recipient, Path file) {
+        return runOn(recipient, "bundle", "import", file);
+    }
+
+    private void importBytes(byte[] bytes) throws IOException {
+        importBundle("south", Files.write(directory.resolve("damaged"), bytes));
+    }
+
+    private String transferBundle(String writer, String recipient) {
+        return importBundle(recipient, exportBundle(writer, recipient));
+    }
+}
