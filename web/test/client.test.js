@@ -4,5 +4,3 @@ import "./client/moderation.js";
 import "./client/outbox.js";
 import "./client/rooms.js";
 import "./client/timeline.js";
-// This file removes the address of server 1, so it is last.
-import "./client/status.js";

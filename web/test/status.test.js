@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { clickButton, openStatusPage, saveScreenshot, waitUntil } from "../fixture.js";
-import { findMessage, pages, sendText } from "../pages.js";
+import { clickButton, openStatusPage, saveScreenshot, waitUntil } from "./fixture.js";
+import { findMessage, pages, sendText } from "./pages.js";
 
 async function readPeer({ admin_url: url, admin_token: token }) {
   const response = await fetch(`${url}/_weft/admin/v1/status`, {
