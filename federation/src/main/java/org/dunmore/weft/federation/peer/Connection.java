@@ -205,9 +205,14 @@ public final class Connection {
         }
     }
 
-    /** Sends a ping, at most one in a period. */
+    /** Sends a ping, at most one in a period. One that is still unanswered has waited for at least its age. */
     public void measureQueueDelay() {
-        if (scheduler.getNow() - lastPingMillis >= peer.getPeriodMillis()) {
+        long ageMillis = scheduler.getNow() - lastPingMillis;
+        if (awaitsPong
+                && !wasHeardSince(lastPingMillis + peer.getRoundTripMillis())
+                && ageMillis > 2L * peer.getRoundTripMillis()) {
+            peer.path.recordPing(ageMillis, scheduler.getNow());
+        } else if (ageMillis >= peer.getPeriodMillis()) {
             sendMessage(new Ping());
         }
     }
@@ -326,7 +331,7 @@ public final class Connection {
         } else if (message instanceof Pong pong && pong.immediate() && awaitsPong) {
             awaitsPong = false;
             if (!scheduler.hasStalledSince(lastPingMillis)) {
-                peer.path.recordPing(lastHeardMillis - lastPingMillis);
+                peer.path.recordPing(lastHeardMillis - lastPingMillis, lastHeardMillis);
             }
         } else if (!(message instanceof Pong)) {
             scheduleAcknowledgement();

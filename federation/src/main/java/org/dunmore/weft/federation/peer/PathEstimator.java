@@ -10,12 +10,16 @@ final class PathEstimator {
     /** A request, its response, and two retransmissions. */
     private static final int PERIOD_ROUND_TRIPS = 3;
 
-    /** A busy server delays a ping by less than this. */
-    private static final int MIN_QUEUE_DELAY_MILLIS = 50;
+    /** A server that is not overloaded delays a ping by less than this. */
+    private static final int MIN_QUEUE_DELAY_MILLIS = 20;
+
+    private static final int MAX_QUEUE_DELAY_MILLIS = 8000;
+    private static final long QUEUE_MEMORY_MILLIS = 40_000;
 
     private int roundTripMillis = -1;
     private int minRoundTripMillis = -1;
     private long queueDelayMillis;
+    private long lastPingMillis;
 
     /** {@code afterOutage} says that the route may have changed since the last sample. */
     void recordRoundTrip(int millis, boolean afterOutage) {
@@ -27,13 +31,19 @@ final class PathEstimator {
     }
 
     /** A queue comes and goes as TCP probes for bandwidth, so the estimate rises at once and falls slowly. */
-    void recordPing(long millis) {
-        queueDelayMillis = Math.max(millis - minRoundTripMillis, queueDelayMillis / 2);
+    void recordPing(long millis, long now) {
+        queueDelayMillis =
+                Math.clamp(millis - minRoundTripMillis, getQueueDelayMillis(now) / 2, MAX_QUEUE_DELAY_MILLIS);
+        lastPingMillis = now;
+    }
+
+    private long getQueueDelayMillis(long now) {
+        return now - lastPingMillis < QUEUE_MEMORY_MILLIS ? queueDelayMillis : 0;
     }
 
     /** Returns whether recent pings waited in a queue for a quarter of the round trip, which shows a full link. */
-    boolean isSaturated() {
-        return queueDelayMillis > MIN_QUEUE_DELAY_MILLIS + minRoundTripMillis / 4;
+    boolean isSaturated(long now) {
+        return getQueueDelayMillis(now) > MIN_QUEUE_DELAY_MILLIS + minRoundTripMillis / 4;
     }
 
     /** Returns the latest round trip, or -1 before the first sample. */
@@ -55,8 +65,8 @@ final class PathEstimator {
         return delayClass;
     }
 
-    long getPeriodMillis(boolean shared) {
+    long getPeriodMillis(boolean shared, long now) {
         return (shared ? SHARED_PERIOD_MILLIS : LOCAL_PERIOD_MILLIS)
-                + (long) PERIOD_ROUND_TRIPS * Math.max(0, minRoundTripMillis);
+                + PERIOD_ROUND_TRIPS * (Math.max(0, minRoundTripMillis) + getQueueDelayMillis(now));
     }
 }

@@ -135,13 +135,16 @@ public final class Peer {
 
     /** Returns the time within which a working path delivers what was sent. Repair timers are multiples of it. */
     public long getPeriodMillis() {
-        return path.getPeriodMillis(isShared()) + (connection == null ? 0 : connection.getCongestionMillis());
+        return connection == null
+                ? path.getPeriodMillis(isShared(), Scheduler.NEVER)
+                : path.getPeriodMillis(isShared(), connection.lastHeardMillis) + connection.getCongestionMillis();
     }
 
     /** Returns whether the link to the peer was full at the last calls of {@link Connection#measureQueueDelay}. */
     public boolean isPathSaturated() {
-        return path.isSaturated()
-                || (connection != null && connection.getCongestionMillis() > path.getMinRoundTripMillis() + 100);
+        return connection != null
+                && (path.isSaturated(connection.lastHeardMillis)
+                        || connection.getCongestionMillis() > path.getMinRoundTripMillis() + 100);
     }
 
     /** Returns the peer's site label, else the name that it gives its site, else an empty string. Both are claims. */
