@@ -85,10 +85,11 @@ final class HomeRelays {
                 if (link != null && registeredLinks.add(link)) {
                     link.sendMessage(new RelayMessage.Register());
                 }
-            } else if (registeredLinks.isEmpty() || probedCount++ < MAX_PROBED_COUNT) {
+            } else if (registeredLinks.isEmpty()) {
                 peers.getDialer()
-                        .renewDemand(
-                                candidate, registeredLinks.isEmpty() ? Dialer.Demand.PROBE : Dialer.Demand.RECHECK);
+                        .renewDemand(candidate, probedCount++ < count ? Dialer.Demand.CONNECT : Dialer.Demand.PROBE);
+            } else if (probedCount++ < MAX_PROBED_COUNT) {
+                peers.getDialer().renewDemand(candidate, Dialer.Demand.RECHECK);
             }
         }
     }

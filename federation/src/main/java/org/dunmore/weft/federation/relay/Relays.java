@@ -79,6 +79,9 @@ public final class Relays {
             RelayLink link = new RelayLink(connection, context.scheduler());
             links.put(peerName, link);
             service.handleLinkChanged(link);
+            if (tunnels != null) {
+                tunnels.scheduleDials();
+            }
         }
     }
 

@@ -128,11 +128,13 @@ final class RouteFinder {
                 relays.stream().anyMatch(relay -> 2 * getRoundTripMillis(relay) < roundTripMillis));
     }
 
+    /** Asks the likeliest relays first, and the others once those have had time to answer. */
     private void askConnectedRelays(long now) {
+        boolean asksAll = !reportedRoundTrips.isEmpty() && now >= answerDeadline;
         homes.rankCandidates(target).stream()
                 .filter(Peer::isConnected)
                 .flatMap(candidate -> Stream.ofNullable(links.get(candidate.getName())))
-                .limit(MAX_ASKED_COUNT)
+                .limit(asksAll ? MAX_ASKED_COUNT : HomeRelays.HOME_COUNT)
                 .forEach(relay -> {
                     if (reportedRoundTrips.putIfAbsent(relay, 0) == null) {
                         relay.sendMessage(new RelayMessage.Watch(target.getName()));

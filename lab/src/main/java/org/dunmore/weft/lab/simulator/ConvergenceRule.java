@@ -48,7 +48,7 @@ final class ConvergenceRule {
     }
 
     private boolean isSettled(SimulatedServer server, Room room, SimulatedServer member) {
-        if (canConnect(server, member)) {
+        if (canConnect(server, member) || canRelay(server, member)) {
             return hasReachedMember(server, room, member);
         }
         // A member behind NAT must dial the servers in its directory, in case it has lost the room or missed a join.
@@ -72,6 +72,24 @@ final class ConvergenceRule {
         return simulation.getNetwork().canDial(server, member)
                 && simulation.getServers().stream()
                         .anyMatch(other -> !other.equals(server) && canAskForAddresses(server, other));
+    }
+
+    /** Returns whether {@code member} is behind NAT, and both reach the same relays, of which all are honest. */
+    private boolean canRelay(SimulatedServer server, SimulatedServer member) {
+        if (!member.isBehindNat()) {
+            return false;
+        }
+        List<SimulatedServer> relays = listRelays(member);
+        return relays.equals(listRelays(server))
+                && relays.stream().allMatch(SimulatedServer::isHonest)
+                && relays.stream().anyMatch(relay -> knowsAddress(server, relay) && knowsAddress(member, relay))
+                && knowsAddress(server, member);
+    }
+
+    private List<SimulatedServer> listRelays(SimulatedServer server) {
+        return simulation.getServers().stream()
+                .filter(relay -> simulation.getNetwork().canDial(server, relay))
+                .toList();
     }
 
     /** Directory records flow both ways, so a connection that {@code other} opened counts too. */
