@@ -48,6 +48,8 @@ echo "The free space falls below the reserve."
 send_message
 head -c 80M /dev/zero >data/filler
 wait_until is_refused_with DISK_FULL
+echo 'another long password' | "$weft" user reset-password sender --password-stdin
+token=$(log_in $url sender 'another long password')
 check_confirmed_messages
 rm data/filler
 wait_until send_message

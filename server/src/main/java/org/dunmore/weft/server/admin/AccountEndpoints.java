@@ -15,7 +15,8 @@ record AccountEndpoints(Accounts accounts, RegistrationTokens tokens, String ser
     private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
 
     Response listUsers() {
-        return Response.fromJson(Map.of("user_ids", accounts.listUserIds()));
+        return Response.fromJson(
+                Map.of("user_ids", accounts.listUserIds(), "deactivated_user_ids", accounts.listDeactivatedUserIds()));
     }
 
     CompletableFuture<Response> createUser(Request request) {
@@ -27,6 +28,17 @@ record AccountEndpoints(Accounts accounts, RegistrationTokens tokens, String ser
     CompletableFuture<Response> resetPassword(Request request) {
         JsonFields body = JsonFields.parseBody(request);
         return accounts.resetPassword(getUsername(body), body.getString("password"))
+                .thenApply(_ -> Response.EMPTY_OBJECT);
+    }
+
+    Response deactivateUser(Request request) {
+        return Response.fromJson(
+                Map.of("user_id", accounts.deactivateUser(getUsername(JsonFields.parseBody(request)))));
+    }
+
+    CompletableFuture<Response> reactivateUser(Request request) {
+        JsonFields body = JsonFields.parseBody(request);
+        return accounts.reactivateUser(getUsername(body), body.getString("password"))
                 .thenApply(_ -> Response.EMPTY_OBJECT);
     }
 

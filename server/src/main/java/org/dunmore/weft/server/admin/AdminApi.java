@@ -41,6 +41,8 @@ public final class AdminApi {
         api.addRoute("GET", "/users", _ -> accounts.listUsers());
         api.addAsyncRoute("POST", "/users", accounts::createUser);
         api.addAsyncRoute("POST", "/users/reset_password", accounts::resetPassword);
+        api.addRoute("POST", "/users/deactivate", accounts::deactivateUser);
+        api.addAsyncRoute("POST", "/users/reactivate", accounts::reactivateUser);
         api.addRoute("POST", "/registration_tokens", accounts::createToken);
         api.addRoute("POST", "/registration_tokens/delete", accounts::deleteToken);
         DiskPurger purger = new DiskPurger(context);

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.TextFiles;
@@ -61,18 +62,40 @@ final class UserCommand {
     @Command(name = "reset-password", description = "Sets a new password and logs out the user's devices.")
     void resetPassword(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username)
             throws IOException {
-        String password = choosePassword();
-        JsonClient.forAdminApi(config.loadConfig())
-                .post("/users/reset_password", Map.of("username", username, "password", password));
-        printAccount(username, password);
+        setPassword(config, "/users/reset_password", username);
+    }
+
+    @Command(name = "deactivate", description = "Ends the user's logins and memberships. Their messages stay.")
+    void deactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
+        JsonNode response =
+                JsonClient.forAdminApi(config.loadConfig()).post("/users/deactivate", Map.of("username", username));
+        spec.commandLine()
+                .getOut()
+                .println("Deactivated " + response.path("user_id").asString());
+    }
+
+    @Command(name = "reactivate", description = "Gives a deactivated user a new password. They must join rooms again.")
+    void reactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username)
+            throws IOException {
+        setPassword(config, "/users/reactivate", username);
     }
 
     @Command(name = "list", description = "Lists the user IDs.")
     void listUsers(@Mixin ConfigOption config) {
-        for (JsonNode userId :
-                JsonClient.forAdminApi(config.loadConfig()).get("/users").path("user_ids")) {
-            spec.commandLine().getOut().println(userId.asString());
+        JsonNode response = JsonClient.forAdminApi(config.loadConfig()).get("/users");
+        Set<JsonNode> deactivatedUserIds =
+                Set.copyOf(response.path("deactivated_user_ids").values());
+        for (JsonNode userId : response.path("user_ids")) {
+            spec.commandLine()
+                    .getOut()
+                    .println(userId.asString() + (deactivatedUserIds.contains(userId) ? " (deactivated)" : ""));
         }
+    }
+
+    private void setPassword(ConfigOption config, String path, String username) throws IOException {
+        String password = choosePassword();
+        JsonClient.forAdminApi(config.loadConfig()).post(path, Map.of("username", username, "password", password));
+        printAccount(username, password);
     }
 
     private String choosePassword() throws IOException {

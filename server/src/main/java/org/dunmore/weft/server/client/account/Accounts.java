@@ -3,6 +3,8 @@ package org.dunmore.weft.server.client.account;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,17 +26,25 @@ import tools.jackson.databind.node.ObjectNode;
 /** The users of this server and their passwords. Failures are {@link MatrixException}s. */
 public final class Accounts {
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
+    private static final String DEACTIVATED = "deactivated";
 
     private final ServerContext context;
     private final Devices devices;
     private final JsonTable accounts;
     private final PasswordHasher hasher;
+    private final Set<String> deactivatedUserIds = new TreeSet<>();
+    private Runnable deactivationListener = () -> {};
 
     public Accounts(ServerContext context, Devices devices) {
         this.context = context;
         this.devices = devices;
         accounts = new JsonTable(context.store(), Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
+        accounts.forEach(account -> {
+            if (account.has(DEACTIVATED)) {
+                deactivatedUserIds.add(account.get("user_id").stringValue());
+            }
+        });
     }
 
     /** Creates an account for the operator, even one that stored history names, and returns the user ID. */
@@ -47,16 +57,51 @@ public final class Accounts {
         });
     }
 
-    /** Sets a password for the operator, and logs out all devices of the user. */
+    /** Sets a password for the operator, and logs out all devices of the user. It works on a full disk. */
     public CompletableFuture<Void> resetPassword(String localpart, String password) {
-        String userId = toUserId(localpart);
-        if (!hasUser(userId)) {
-            throw MatrixException.createNotFoundError("user " + userId + " does not exist");
-        }
+        String userId = getExistingUserId(localpart);
         return hashPassword(password).thenAccept(passwordHash -> {
+            if (deactivatedUserIds.contains(userId)) {
+                throw new MatrixException(
+                        403,
+                        "M_USER_DEACTIVATED",
+                        "user " + userId + " is deactivated; \"weft user reactivate\" undoes that");
+            }
             storeAccount(userId, passwordHash);
             devices.deleteAllDevices(userId, null);
         });
+    }
+
+    /** Deletes the password and all logins, keeps the user ID reserved, and returns it. It works on a full disk. */
+    public String deactivateUser(String localpart) {
+        String userId = getExistingUserId(localpart);
+        accounts.put(JsonFields.createObject().put("user_id", userId).put(DEACTIVATED, true), userId);
+        deactivatedUserIds.add(userId);
+        devices.deleteAllDevices(userId, null);
+        deactivationListener.run();
+        return userId;
+    }
+
+    public CompletableFuture<Void> reactivateUser(String localpart, String password) {
+        String userId = getExistingUserId(localpart);
+        return hashPassword(password).thenAccept(passwordHash -> {
+            if (!deactivatedUserIds.remove(userId)) {
+                throw MatrixException.createInvalidParameterError("user " + userId + " is not deactivated");
+            }
+            storeAccount(userId, passwordHash);
+        });
+    }
+
+    public void setDeactivationListener(Runnable listener) {
+        deactivationListener = listener;
+    }
+
+    public List<String> listDeactivatedUserIds() {
+        return List.copyOf(deactivatedUserIds);
+    }
+
+    public boolean isActive(String userId) {
+        return !deactivatedUserIds.contains(userId) && hasUser(userId);
     }
 
     public List<String> listUserIds() {
@@ -117,6 +162,7 @@ public final class Accounts {
     /** Creates an account. Nobody can log in to it again if {@code passwordHash} is null. */
     void insertUser(String userId, @Nullable ObjectNode passwordHash) {
         requireUnused(userId);
+        ClientErrors.requireStorage(context);
         storeAccount(userId, passwordHash);
     }
 
@@ -145,9 +191,17 @@ public final class Accounts {
     }
 
     private void storeAccount(String userId, @Nullable ObjectNode passwordHash) {
-        ClientErrors.requireStorage(context);
+
         ObjectNode account = JsonFields.createObject().put("user_id", userId);
         accounts.put(passwordHash == null ? account : account.set("argon2id", passwordHash), userId);
+    }
+
+    private String getExistingUserId(String localpart) {
+        String userId = toUserId(localpart);
+        if (!hasUser(userId)) {
+            throw MatrixException.createNotFoundError("user " + userId + " does not exist");
+        }
+        return userId;
     }
 
     private void requireUnused(String userId) {

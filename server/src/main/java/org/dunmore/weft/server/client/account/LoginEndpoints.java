@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.http.MatrixException;
@@ -65,11 +64,11 @@ public final class LoginEndpoints {
                         .put("user_id", session.userId())
                         .put("device_id", session.deviceId())));
         routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
-        routes.addWriteRoute("POST", "/logout", (_, session) -> {
+        routes.addRoute("POST", "/logout", (_, session) -> {
             devices.deleteDevice(session.userId(), session.deviceId());
             return Response.EMPTY_OBJECT;
         });
-        routes.addWriteRoute("POST", "/logout/all", (_, session) -> {
+        routes.addRoute("POST", "/logout/all", (_, session) -> {
             devices.deleteAllDevices(session.userId(), null);
             return Response.EMPTY_OBJECT;
         });
@@ -115,7 +114,7 @@ public final class LoginEndpoints {
             if (!matches) {
                 throw MatrixException.createForbiddenError(WRONG_PASSWORD);
             }
-            ClientErrors.requireStorage(context);
+            // On a full disk, logins and logouts use the reserve, so that users can still read.
             return Response.fromJson(devices.logIn(userId, device));
         });
     }

@@ -36,7 +36,8 @@ public final class Memberships {
         this.profiles = profiles;
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         declinedInvites = new DeclinedInvites(context, rooms);
-        context.gateway().setAccountPredicate(accounts::hasUser);
+        context.gateway().setAccountPredicate(accounts::isActive);
+        new DeactivatedMembers(context, accounts, this).startSweeps();
     }
 
     /** Returns whether the invite that the local state of {@code room} still has was declined or withdrawn. */
@@ -140,8 +141,8 @@ public final class Memberships {
             throw MatrixException.createInvalidParameterError(
                     "user " + userId + " cannot exist: a username consists of a-z, 0-9 and ._=/+-");
         }
-        if (Identifiers.getServerName(userId).equals(context.serverName()) && !accounts.hasUser(userId)) {
-            throw MatrixException.createInvalidParameterError("user " + userId + " does not exist");
+        if (Identifiers.getServerName(userId).equals(context.serverName()) && !accounts.isActive(userId)) {
+            throw MatrixException.createInvalidParameterError("user " + userId + " does not exist or is deactivated");
         }
     }
 

@@ -1,0 +1,59 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class DeactivationTest extends FederationFixture {
+    @Test
+    void deactivationEndsLoginsMembershipsAndInvitesUntilReactivation() throws Exception {
+        JsonClient bob = addSouth();
+        String invitedRoomId = TrainingRun.createRoom(alice, "invited");
+        inviteBob(invitedRoomId);
+        waitUntil(() -> bob.get("/sync").at("/rooms/invite").has(invitedRoomId));
+        String oldPassword = setPassword("reset-password");
+        JsonClient session = logIn(oldPassword);
+
+        assertThat(runOn("south", "user", "deactivate", "bob")).contains("@bob:south");
+        assertThatThrownBy(() -> session.get("/sync")).hasMessageContaining("token is not valid");
+        waitUntil(() -> hasBobLeft(roomId) && hasBobLeft(invitedRoomId));
+
+        federation.stopServer("south");
+        federation.startServer("south");
+        assertThat(runOn("south", "user", "list")).contains("@bob:south (deactivated)");
+        assertThatThrownBy(() -> logIn(oldPassword)).hasMessageContaining("password is wrong");
+        assertThatThrownBy(() -> setPassword("reset-password")).hasMessageContaining("is deactivated");
+        assertThatThrownBy(() -> federation.registerUser("south", "bob")).hasMessageContaining("already exists");
+        assertThatThrownBy(() -> runOn("south", "user", "deactivate", "carol")).hasMessageContaining("does not exist");
+
+        assertThat(logIn(setPassword("reactivate")).get("/joined_rooms").path("joined_rooms"))
+                .isEmpty();
+        assertThatThrownBy(() -> setPassword("reactivate")).hasMessageContaining("is not deactivated");
+    }
+
+    private void inviteBob(String id) {
+        alice.post("/rooms/" + id + "/invite", Map.of("user_id", "@bob:south"));
+    }
+
+    private boolean hasBobLeft(String id) {
+        return alice.get("/rooms/" + id + "/state/m.room.member/@bob:south")
+                .path("membership")
+                .asString()
+                .equals("leave");
+    }
+
+    private String setPassword(String command) {
+        return runOn("south", "user", command, "bob").strip().substring("bob ".length());
+    }
+
+    private JsonClient logIn(String password) {
+        JsonNode login = federation
+                .createClient("south", "")
+                .post("/login", Map.of("type", "m.login.password", "user", "bob", "password", password));
+        return federation.createClient("south", login.path("access_token").asString());
+    }
+}
