@@ -22,4 +22,10 @@ public sealed interface Effect {
 
     /** Makes all earlier writes to the store durable. Answered by {@link Protocol#onSynced}, in order. */
     record Sync(long token) implements Effect {}
+
+    /**
+     * Runs {@code task} on any thread, and afterwards {@code completion} as an input of the protocol. The task uses none of
+     * the protocol's state. Completions may come in any order.
+     */
+    record Compute(Runnable task, Runnable completion) implements Effect {}
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -137,6 +138,11 @@ public final class Node implements Protocol, RoomGateway {
 
     public Relays getRelays() {
         return relays;
+    }
+
+    /** See {@link Scheduler#getWorkerCount}. The default is 0, with which the node emits no {@link Effect.Compute}. */
+    public void setWorkerCount(IntSupplier supplier) {
+        scheduler.setWorkerCount(supplier);
     }
 
     public RoomRegistry getRooms() {

@@ -30,6 +30,7 @@ import org.dunmore.weft.server.transport.PollInterval;
 import org.dunmore.weft.server.transport.PollingGateway;
 import org.dunmore.weft.server.transport.ProtocolDriver;
 import org.dunmore.weft.server.transport.Sockets;
+import org.dunmore.weft.server.transport.WorkerPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,6 +138,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom());
+        node.setWorkerCount(() -> WorkerPool.THREAD_COUNT);
         if (database.wasCopied()) {
             node.getRecovery().suspectLoss();
         }

@@ -58,10 +58,16 @@ public final class PackImport {
     private int forkTipCount;
 
     public PackImport(RoomRegistry registry, Room room, Pack pack, TrustRoot trustRoot) {
+        this(registry, room, new HashedPack(room.getId(), pack, registry.codec), trustRoot);
+    }
+
+    /** Takes ownership of {@code hashed}, which must be hashed for the ID of {@code room}. */
+    public PackImport(RoomRegistry registry, Room room, HashedPack hashed, TrustRoot trustRoot) {
+        Pack pack = hashed.pack;
         this.room = room;
         this.registry = registry;
         this.trustRoot = trustRoot;
-        events = new PackEvents(room, registry.codec, pack);
+        events = new PackEvents(room, hashed);
         certificates = new PackCertificates(room.getChains(), pack.certificates(), trustRoot);
         verifier = new PackVerifier(room, events, certificates);
         textBlock = pack.textBlock();
@@ -77,12 +83,12 @@ public final class PackImport {
 
     /** Recomputes the IDs of up to {@code maxCount} more events, and returns whether all are done. */
     public boolean hashEvents(int maxCount) {
-        return events.hashEvents(maxCount);
+        return events.hashed.hashEvents(maxCount);
     }
 
     /** Recomputes the remaining IDs, finds the new events, and checks their chains, senders and signatures. */
     public void verifyEvents() {
-        events.hashEvents(Integer.MAX_VALUE);
+        events.hashed.hashEvents(Integer.MAX_VALUE);
         events.findDuplicates();
         if (events.newCount > 0) {
             verifier.checkNewEvents();
@@ -162,7 +168,7 @@ public final class PackImport {
     }
 
     public int getWeight() {
-        return events.weight;
+        return events.hashed.weight;
     }
 
     public int getNewCount() {
@@ -186,7 +192,9 @@ public final class PackImport {
 
     /** Returns the work since the last call, in units of about a microsecond. */
     public long takeCost() {
-        long takenCost = events.cost + 2L * PackEvents.SIGNATURE_COST * certificates.takeVerifiedCount();
+        long takenCost = events.cost
+                + events.hashed.takeCost()
+                + 2L * HashedPack.SIGNATURE_COST * certificates.takeVerifiedCount();
         events.cost = 0;
         return takenCost;
     }
@@ -211,7 +219,7 @@ public final class PackImport {
             }
             return;
         }
-        proofWorkCount += PackEvents.SIGNATURE_COST * (proof.certificate().length == 0 ? 1L : 3L);
+        proofWorkCount += HashedPack.SIGNATURE_COST * (proof.certificate().length == 0 ? 1L : 3L);
         if (!verifiable || !proof.isValidFor(id, requireNonNull(events.authors[index].origin.certificate), trustRoot)) {
             throw new MalformedDataException("invalid erasure proof on " + id);
         }

@@ -1,7 +1,5 @@
 package org.dunmore.weft.core.graph;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -9,9 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.PackedBody;
@@ -78,7 +74,7 @@ final class PackVerifier {
         int extraTipCount = 0;
         for (int index = 0; index < events.entries.length; index++) {
             int reference = events.externalCount + index;
-            if (!events.cited[reference]
+            if (!events.hashed.cited[reference]
                     && events.isNew(reference)
                     && !tipOrigins.add(events.entries[index].origin())) {
                 extraTipCount++;
@@ -150,10 +146,7 @@ final class PackVerifier {
             }
         }
         for (int index : signedIndexes.toIntArray()) {
-            Pack.Entry entry = events.entries[index];
-            events.cost += PackEvents.SIGNATURE_COST;
-            byte[] signedBytes = EventCodec.getSignedBytes(getId(index));
-            if (!Ed25519.verifySignature(entry.origin(), signedBytes, requireNonNull(entry.signature()))) {
+            if (!events.hashed.hasValidSignature(index)) {
                 throw new MalformedDataException("invalid signature on " + getId(index));
             }
         }

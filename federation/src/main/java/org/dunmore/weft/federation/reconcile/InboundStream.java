@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.PackImport;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class InboundStream implements Connection.StreamWorker, PackSource {
     /** Smaller packs are live traffic, which says nothing about a gap. */
     static final int MIN_GAP_PACK_BYTES = 4096;
+
+    /** The most that decoding a malformed pack can cost. */
+    static final int UNDECODED_PACK_COST = PackCodec.MAX_BYTES / 1000;
 
     private static final int STATUS_BYTES = 8;
 
@@ -42,8 +46,19 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private static final int MIN_CREDIT_BYTES = MIN_WINDOW_BYTES / 3;
 
     /** A whole pack, or a status if {@code status} is not null. */
-    private record Item(
-            byte[] bytes, int eventCount, @Nullable Status status) {}
+    private static final class Item {
+        final byte[] bytes;
+        final int eventCount;
+        final @Nullable Status status;
+        HashJobs.@Nullable Job job;
+        boolean credited;
+
+        Item(byte[] bytes, int eventCount, @Nullable Status status) {
+            this.bytes = bytes;
+            this.eventCount = eventCount;
+            this.status = status;
+        }
+    }
 
     final int id;
     final RoomLink link;
@@ -194,7 +209,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (!largeGap) {
             return receivesFrame && !isCaughtUp() && !link.getPeer().hasShortRoundTrip();
         }
-        return lastPackUseful && (receivesFrame || hasWork() || lastChunkMillis > activeSinceMillis);
+        return lastPackUseful && (receivesFrame || hasQueuedItems() || lastChunkMillis > activeSinceMillis);
     }
 
     /** Returns how many events the peer has sent or promised that are not yet stored. */
@@ -214,15 +229,20 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Returns the time from which this stream could have delivered an announced event. */
     long getIdleSinceMillis() {
-        if (hasWork()) {
+        if (hasQueuedItems()) {
             return replica.getNow();
         }
         return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, table.getLastBulkMillis(connection));
     }
 
+    boolean hasQueuedItems() {
+        return !items.isEmpty();
+    }
+
     @Override
     public boolean hasWork() {
-        return !items.isEmpty();
+        Item item = items.peek();
+        return item != null && (item.job == null || item.job.isDone());
     }
 
     @Override
@@ -247,12 +267,15 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             if (packImport == null || packImport.isAborted()) {
                 importer.endAuthorization(this);
                 InboundStream hashing = table.hashingStream;
-                if (hashing != null && PackCodec.readEventCount(item.bytes) > HASHING_SLICE_EVENTS) {
+                HashJobs.Job job = item.job;
+                if (hashing != null && job == null && item.eventCount > HASHING_SLICE_EVENTS) {
                     return hashing.runBorrowedSlice();
                 }
                 cost += item.bytes.length / 100;
-                packImport = importer.startImport(item.bytes);
+                item.job = null;
+                packImport = job == null ? importer.startImport(item.bytes) : importer.startImport(job.takeResult());
                 currentImport = packImport;
+                startHashJobs();
             }
             PackImport.Resolution resolution = packImport.resolveReferences();
             if (resolution == PackImport.Resolution.INCOMPLETE
@@ -263,14 +286,14 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             currentImport = null;
             removeItem();
             if (resolution == PackImport.Resolution.COMPLETE) {
-                returnCredit(item.bytes.length);
+                returnCredit(item);
                 return cost + importer.finishImport(this, packImport, item.bytes);
             }
             link.getSubscription().resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
             link.getSubscription().recordFault("sent an invalid pack: " + e.getMessage());
         }
-        cost += packImport == null ? PackCodec.MAX_BYTES / 1000 : packImport.takeCost();
+        cost += packImport == null ? UNDECODED_PACK_COST : packImport.takeCost();
         connection.chargeOverhead(cost, "unusable packs");
         return cost;
     }
@@ -300,8 +323,26 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return table.hashingStream == null;
     }
 
-    private void returnCredit(int byteCount) {
-        uncreditedBytes += byteCount;
+    /** Hands the next large packs to workers. Their credit returns at once, so that further packs arrive meanwhile. */
+    private void startHashJobs() {
+        Iterator<Item> queued = items.iterator();
+        if (currentImport != null) {
+            queued.next();
+        }
+        HashJobs jobs = table.hashJobs;
+        for (int index = 0; queued.hasNext() && index < jobs.getMaxJobCount() && jobs.canStartJob(); index++) {
+            Item item = queued.next();
+            if (item.eventCount >= HashJobs.MIN_EVENT_COUNT && item.job == null && !connection.isThrottled()) {
+                item.job = jobs.startJob(
+                        replica.getRoom().getId(), item.bytes, connection, () -> connection.scheduleInbound(this));
+                returnCredit(item);
+            }
+        }
+    }
+
+    private void returnCredit(Item item) {
+        uncreditedBytes += item.credited ? 0 : item.bytes.length;
+        item.credited = true;
         if (uncreditedBytes >= MIN_CREDIT_BYTES) {
             connection.sendMessage(new Credit(replica.getRoom().getId(), id, uncreditedBytes));
             uncreditedBytes = 0;
@@ -354,12 +395,17 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         queuedEventCount += item.eventCount;
         addBufferedBytes(item.bytes.length);
         connection.addQueuedBytes(item.bytes.length);
+        startHashJobs();
         connection.scheduleInbound(this);
     }
 
     private void removeItem() {
-        queuedEventCount -= items.element().eventCount;
-        int length = items.remove().bytes.length;
+        Item item = items.remove();
+        if (item.job != null) {
+            item.job.discardResult();
+        }
+        queuedEventCount -= item.eventCount;
+        int length = item.bytes.length;
         addBufferedBytes(-length);
         connection.addQueuedBytes(-length);
     }

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Chains;
+import org.dunmore.weft.core.graph.HashedPack;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
@@ -45,6 +46,10 @@ final class RoomImporter {
 
     PackImport startImport(byte[] bytes) {
         return new PackImport(context.rooms(), room, PackCodec.decode(bytes), context.trustRoot());
+    }
+
+    PackImport startImport(HashedPack pack) {
+        return new PackImport(context.rooms(), room, pack, context.trustRoot());
     }
 
     /**

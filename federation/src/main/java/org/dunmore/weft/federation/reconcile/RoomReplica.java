@@ -284,7 +284,7 @@ public final class RoomReplica {
 
     public boolean hasQueuedPacks() {
         for (InboundStream stream : inboundStreams) {
-            if (stream.hasWork() && stream.isProgressing() && !stream.connection.isThrottled()) {
+            if (stream.hasQueuedItems() && stream.isProgressing() && !stream.connection.isThrottled()) {
                 return true;
             }
         }

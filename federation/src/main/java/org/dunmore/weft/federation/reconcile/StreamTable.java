@@ -40,6 +40,8 @@ final class StreamTable {
     /** When a large pack with new events was last stored in any room. */
     long lastGapPackMillis = Scheduler.DISTANT_PAST;
 
+    final HashJobs hashJobs;
+
     private final Scheduler scheduler;
     private final Int2ObjectMap<InboundStream> streams = new Int2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<ConnectionState> connections = new Long2ObjectOpenHashMap<>();
@@ -49,6 +51,7 @@ final class StreamTable {
 
     StreamTable(Scheduler scheduler) {
         this.scheduler = scheduler;
+        hashJobs = new HashJobs(scheduler);
     }
 
     InboundStream openStream(

@@ -280,7 +280,7 @@ public final class Subscription {
 
     /** Opens or closes the stream as the link requires, and returns when to call again. */
     long updateStream(Connection current, long now) {
-        if (inbound == null || !inbound.hasWork()) {
+        if (inbound == null || !inbound.hasQueuedItems()) {
             source.expireFetch(inbound != null && inbound.expectsMore(), now);
         }
         if (link.isSuspended()) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.TimeSource;
@@ -27,6 +28,7 @@ public final class Scheduler {
             a.dueMillis != b.dueMillis ? Long.compare(a.dueMillis, b.dueMillis) : Long.compare(a.order, b.order));
     private final ArrayDeque<Runnable> syncActions = new ArrayDeque<>();
     private List<Effect> effects = new ArrayList<>();
+    private IntSupplier workerCount = () -> 0;
     private long timerCount;
     private long lastStallEndMillis = DISTANT_PAST;
     private long requestedSyncCount;
@@ -96,6 +98,15 @@ public final class Scheduler {
         List<Effect> drained = effects;
         effects = new ArrayList<>();
         return drained;
+    }
+
+    /** Returns how many tasks of {@link Effect.Compute} the driver can now run beside the protocol's thread. */
+    public int getWorkerCount() {
+        return workerCount.getAsInt();
+    }
+
+    public void setWorkerCount(IntSupplier supplier) {
+        workerCount = supplier;
     }
 
     /** Runs {@code action} once all writes so far are durable. */

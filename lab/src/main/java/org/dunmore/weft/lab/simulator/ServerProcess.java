@@ -27,6 +27,9 @@ public final class ServerProcess implements TimeSource {
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final int MAX_POLL_LATENCY_MICROS = 200;
 
+    /** Twice what a worker needs for a usual pack, so that completions are often reordered. */
+    private static final int MAX_COMPUTE_MICROS = 30_000;
+
     private static final long SEAL_POLL_MILLIS = 1000;
 
     private record SyncWaiter(long writeCount, Runnable action) {}
@@ -67,6 +70,7 @@ public final class ServerProcess implements TimeSource {
         cpu = new SimulatedCpu(queue, server.getCpuCostFactor());
         disk = new SimulatedDisk(store, cpu);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
+        node.setWorkerCount(server::getWorkerCount);
         views = new ViewRegistry(disk, node.getRooms());
         node.startEraser(views::getView);
         initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
@@ -289,6 +293,11 @@ public final class ServerProcess implements TimeSource {
                 applyToConnection(id, connection -> connection.setReading(enabled));
             case Effect.Close(long id) -> applyToConnection(id, connection -> connection.close(true));
             case Effect.Sync(long token) -> runAfterSync(() -> protocol.onSynced(token));
+            case Effect.Compute(Runnable task, Runnable completion) ->
+                queue.scheduleAction(random.nextInt(MAX_COMPUTE_MICROS), () -> {
+                    task.run();
+                    runTask(completion);
+                });
         }
     }
 

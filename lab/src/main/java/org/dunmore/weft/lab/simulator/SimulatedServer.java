@@ -41,6 +41,7 @@ public final class SimulatedServer {
     private long clockSkewMillis;
     private int syncMillis = 2;
     private int sliceMillis = 1;
+    private int workerCount;
     private double cpuCostFactor;
 
     SimulatedServer(Simulation simulation, int index) {
@@ -227,6 +228,15 @@ public final class SimulatedServer {
 
     double getCpuCostFactor() {
         return cpuCostFactor;
+    }
+
+    /** Sets how many packs this server hashes beside its event loop. */
+    public void setWorkerCount(int workerCount) {
+        this.workerCount = workerCount;
+    }
+
+    int getWorkerCount() {
+        return workerCount;
     }
 
     int getSliceMillis() {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -129,6 +130,15 @@ public final class ProtocolDriver {
             case Effect.Close(long id) -> closeConnection(id);
             case Effect.Sync(long token) -> {
                 var _ = commitGate.awaitDurable().thenRun(() -> deliverInput(() -> protocol.onSynced(token)));
+            }
+            case Effect.Compute(Runnable task, Runnable completion) -> {
+                CompletableFuture<Void> result = CompletableFuture.runAsync(task, WorkerPool.EXECUTOR);
+                var _ = result.whenCompleteAsync(
+                        (_, _) -> deliverInput(() -> {
+                            result.join();
+                            completion.run();
+                        }),
+                        eventLoop);
             }
         }
     }
