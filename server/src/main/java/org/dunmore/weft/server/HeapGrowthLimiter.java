@@ -1,5 +1,7 @@
 package org.dunmore.weft.server;
 
+import java.util.function.BooleanSupplier;
+
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -15,11 +17,12 @@ final class HeapGrowthLimiter {
 
     private HeapGrowthLimiter() {}
 
-    static void startThread() {
-        Thread.ofPlatform().name("weft-heap").daemon().start(HeapGrowthLimiter::runCollections);
+    /** The new thread calls {@code catchingUp}. */
+    static void startThread(BooleanSupplier catchingUp) {
+        Thread.ofPlatform().name("weft-heap").daemon().start(() -> runCollections(catchingUp));
     }
 
-    private static void runCollections() {
+    private static void runCollections(BooleanSupplier catchingUp) {
         Runtime runtime = Runtime.getRuntime();
         ReferenceQueue<Object> queue = new ReferenceQueue<>();
         CollectionPolicy policy = new CollectionPolicy(runtime.totalMemory(), System.nanoTime());
@@ -33,6 +36,9 @@ final class HeapGrowthLimiter {
                     Reference.reachabilityFence(sentinel);
                 }
                 long startNanos = System.nanoTime();
+                if (catchingUp.getAsBoolean()) {
+                    policy.recordCatchUp(startNanos);
+                }
                 if (policy.isCollectionDue(runtime.totalMemory(), getUsedBytes(runtime), startNanos)) {
                     System.gc();
                     policy.recordCollection(

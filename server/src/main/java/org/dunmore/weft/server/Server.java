@@ -43,7 +43,7 @@ public final class Server implements AutoCloseable {
 
     /** Serves until the JVM shuts down, such as on SIGTERM. Throws if the server cannot continue. */
     public void runUntilShutdown() {
-        HeapGrowthLimiter.startThread();
+        HeapGrowthLimiter.startThread(() -> instance.isCatchingUp());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         terminated.join();
     }

@@ -48,6 +48,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
     private @Nullable ProtocolDriver driver;
     private @Nullable ListenAddresses addresses;
+    private volatile boolean catchingUp;
 
     private ServerInstance(ServerSetup setup, ProtocolDecorator decorator) {
         this.decorator = decorator;
@@ -72,6 +73,11 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
 
     ListenAddresses getAddresses() {
         return requireNonNull(addresses);
+    }
+
+    /** Returns whether a large gap was arriving at the last sample of the load. Any thread may call it. */
+    boolean isCatchingUp() {
+        return catchingUp;
     }
 
     /** Completes with the cause when this instance has stopped committing and must be replaced. */
@@ -155,7 +161,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer::abortCommits);
         driver = newDriver;
         newDriver.requestPoll();
-        new LoadSampler(eventLoop, pollInterval, () -> node.getCatchUpState() != RoomGateway.CatchUpState.NONE)
+        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node))
                 .startSampling();
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);
@@ -184,6 +190,11 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 node.startEraser(clientApi::getView)));
         return new Components(
                 newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
+    }
+
+    private boolean sampleCatchUp(Node node) {
+        catchingUp = node.getCatchUpState() != RoomGateway.CatchUpState.NONE;
+        return catchingUp;
     }
 
     /** Binds the client API last: a server that answers clients has all its listeners. */

@@ -37,12 +37,12 @@ class CollectionPolicyTest {
     }
 
     @Test
-    void earlyCollectionWaitsUntilYoungCollectionsAreRare() {
-        sampleYoungCollection(60 * MIB, EARLIEST_NANOS);
-        long quietNanos = EARLIEST_NANOS + CollectionPolicy.QUIET_NANOS;
-        assertThat(policy.isCollectionDue(TOTAL_BYTES, 65 * MIB, quietNanos - 1))
-                .isFalse();
-        assertThat(policy.isCollectionDue(TOTAL_BYTES, 65 * MIB, quietNanos)).isTrue();
+    void earlyCollectionWaitsForTheEndOfCatchUp() {
+        sampleYoungCollection(60 * MIB, PAUSE_NANOS);
+        policy.recordCatchUp(EARLIEST_NANOS);
+        long dueNanos = EARLIEST_NANOS + CollectionPolicy.CATCH_UP_DELAY_NANOS;
+        assertThat(policy.isCollectionDue(TOTAL_BYTES, 65 * MIB, dueNanos - 1)).isFalse();
+        assertThat(policy.isCollectionDue(TOTAL_BYTES, 65 * MIB, dueNanos)).isTrue();
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
@@ -74,7 +75,7 @@ public final class Room {
         return log.getLength();
     }
 
-    /** Returns a position from which on every message has a plain {@link ContentForm}. */
+    /** Returns a position from which on every message but a redaction has a plain {@link ContentForm}. */
     public int getStructuredEndPosition() {
         return structuredEndPosition;
     }
@@ -241,7 +242,7 @@ public final class Room {
                     appendRow(row, rows.size(), getLength() + 1 == endPosition).index,
                     row.entry().sequence());
         }
-        if (structuredEndPosition > startPosition) {
+        if (startPosition == 0 || structuredEndPosition > startPosition) {
             store.put(
                     Table.STRUCTURED_ENDS.createKey(number),
                     new ByteWriter().writeInt(structuredEndPosition).toByteArray());
@@ -259,7 +260,10 @@ public final class Room {
         chains.extendBranch(branch, row.id(), row.entry().sequence(), parentPositions, position);
         idIndex.addEvent(row.id(), position);
         PackedBody body = row.entry().packedBody();
-        if (position == 0 || (body.form() == ContentForm.VERBATIM && !body.isState() && !body.isMerge())) {
+        if (body.form() == ContentForm.VERBATIM
+                && !body.isState()
+                && !body.isMerge()
+                && !body.type().equals(EventTypes.REDACTION)) {
             structuredEndPosition = position + 1;
         }
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {

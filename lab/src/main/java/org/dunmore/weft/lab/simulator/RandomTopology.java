@@ -43,6 +43,7 @@ final class RandomTopology {
             if (hasSingleSeed) {
                 server.setSeeds(List.of(publicServer));
             }
+            server.setWorkerCount(sites.get(siteIndex).size() % 3);
             server.setSyncMillis(random.nextInt(4) == 0 ? random.nextInt(20, 300) : 2);
             simulation.writeTrace(() -> server + ": site " + siteIndex + ", labeled=" + labeled + ", NAT=" + behindNat
                     + ", metered=" + metered);

@@ -57,6 +57,7 @@ public final class Database implements AutoCloseable {
     private final EngineOptions options;
     private final RocksDB rocks;
     private final ReentrantLock purgeLock = new ReentrantLock();
+    private final CompactionDeferral compactionDeferral = new CompactionDeferral();
     private @Nullable WriteBatch reusedBatch;
     private @Nullable CommitMarker marker;
     private boolean copied;
@@ -258,6 +259,11 @@ public final class Database implements AutoCloseable {
                 } else {
                     batch.put(write.key(), value);
                 }
+            }
+            if (compactionDeferral.recordBatch(batch.getDataSize(), System.nanoTime())) {
+                rocks.setOptions(MutableColumnFamilyOptions.builder()
+                        .setLevel0FileNumCompactionTrigger(compactionDeferral.getTrigger())
+                        .build());
             }
             // A synchronous write, even an empty one, syncs every log file that holds unsynced data.
             rocks.write(writeOptions, batch);

@@ -19,12 +19,6 @@ import tools.jackson.databind.JsonNode;
 public final class TimelineApi {
     private static final String ROOM_PATH = "/_matrix/client/v3/rooms/{roomId}";
 
-    /** Above this backlog the history order is indexed without a request, so that no request waits for long. */
-    private static final int MAX_IDLE_ORDER_BACKLOG = 4096;
-
-    /** Much longer than a heal, so that the two seldom coincide. */
-    private static final int INDEX_PERIOD_SECONDS = 60;
-
     /** All waiting clients read a live event well within this time. Kept longer, it would be promoted. */
     private static final int PAGE_CACHE_MILLIS = 250;
 
@@ -56,13 +50,7 @@ public final class TimelineApi {
                 .scheduleWithFixedDelay(
                         services.pageCache()::clear, PAGE_CACHE_MILLIS, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
         AutoSealer.startPolling(context, services.views());
-
-        var _ = context.eventLoop()
-                .scheduleWithFixedDelay(
-                        () -> indexLargeBacklogs(context.commitGate()),
-                        INDEX_PERIOD_SECONDS,
-                        INDEX_PERIOD_SECONDS,
-                        TimeUnit.SECONDS);
+        BackgroundIndexer.startIndexing(context, services);
     }
 
     public void addRoutes(Router router) {
@@ -102,16 +90,5 @@ public final class TimelineApi {
 
     public RoomView getView(Room room) {
         return services.views().getView(room);
-    }
-
-    private void indexLargeBacklogs(CommitGate commitGate) {
-        for (Room room : services.rooms().getRooms()) {
-            if (room.getLength() > MAX_IDLE_ORDER_BACKLOG && commitGate.isStorageAvailable()) {
-                HistoryOrder order = services.views().getView(room).getOrder();
-                if (order.getBacklog() > MAX_IDLE_ORDER_BACKLOG) {
-                    var _ = services.workQueue().runSlices(() -> order.indexSlice() ? order : null);
-                }
-            }
-        }
     }
 }
