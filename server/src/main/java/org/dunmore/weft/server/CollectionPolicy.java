@@ -38,8 +38,7 @@ final class CollectionPolicy {
         }
         lastUsedBytes = usedBytes;
         return totalBytes > acceptedTotalBytes
-                || (retainedBytes - liveBytes >= MIN_RECLAIMABLE_BYTES
-                        && nowNanos - earliestNanos >= 0);
+                || (retainedBytes - liveBytes >= MIN_RECLAIMABLE_BYTES && nowNanos - earliestNanos >= 0);
     }
 
     /** Postpones early collections. The caller repeats it several times a second while a gap arrives. */

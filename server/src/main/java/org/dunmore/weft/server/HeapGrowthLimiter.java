@@ -1,10 +1,9 @@
 package org.dunmore.weft.server;
 
-import java.util.function.BooleanSupplier;
-
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.function.BooleanSupplier;
 
 /**
  * Makes {@code -Xms} a soft limit on the heap. The serial collector fills the heap with garbage up to {@code -Xmx} before

@@ -161,8 +161,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer::abortCommits);
         driver = newDriver;
         newDriver.requestPoll();
-        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node))
-                .startSampling();
+        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node)).startSampling();
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);
         }

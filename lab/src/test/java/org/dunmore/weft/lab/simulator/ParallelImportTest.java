@@ -20,9 +20,16 @@ class ParallelImportTest {
         receiver.setWorkerCount(2);
         receiver.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
             @Override
+            public long poll() {
+                return process.getNode().poll();
+            }
+
+            @Override
             public List<Effect> drainEffects() {
-                List<Effect> effects = super.drainEffects();
-                jobCount += (int) effects.stream().filter(Effect.Compute.class::isInstance).count();
+                List<Effect> effects = process.getNode().drainEffects();
+                jobCount += (int) effects.stream()
+                        .filter(Effect.Compute.class::isInstance)
+                        .count();
                 return effects;
             }
         });

@@ -4,14 +4,12 @@ import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Router;
-import org.dunmore.weft.server.storage.CommitGate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
