@@ -37,7 +37,8 @@ The relayed heal first took 0.9 to 3.5 s: a server without any home only probed 
 
 A room of 20 servers behind NAT, among 30 on two sites, healed in 4.9 to 8.3 s on six seeds. An idle metered server behind NAT with one relayed peer used 157 bit/s.
 
-The first version asked 16 relays at once. On a generated network of 77 servers, 24 of them behind NAT, that took 9,321 messages for 163 circuits and broke the simulator's bound on bytes. It now asks two first.
+The first version asked 16 relays at once. On a generated network of 77 servers, 24 of them behind NAT, that took 9,321 messages for 163 circuits. I took that for the reason why seed 651 exceeds the simulator's bound on bytes.
+Asking two first left 5,014 messages, but only lowered 611 kB a server to 608, against a bound of 582. The cause is not traced.
 
 ## Open
 
