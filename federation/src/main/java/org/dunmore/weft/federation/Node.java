@@ -61,6 +61,7 @@ import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.jspecify.annotations.Nullable;
 
 /** One server's federation: its rooms, its peers, and the protocol between them. */
 public final class Node implements Protocol, RoomGateway {
@@ -88,6 +89,7 @@ public final class Node implements Protocol, RoomGateway {
     private final RemovalSearch removalSearch;
     private final RoomRecovery recovery;
     private final Bundles bundles;
+    private @Nullable Eraser eraser;
 
     public Node(
             ServerIdentity identity,
@@ -156,7 +158,8 @@ public final class Node implements Protocol, RoomGateway {
 
     /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
     public Eraser startEraser(Function<Room, RoomView> views) {
-        return new Eraser(context, this, views, peers::isStorageAvailable);
+        eraser = new Eraser(context, this, outbox, views, peers::isStorageAvailable);
+        return eraser;
     }
 
     @Override
@@ -409,6 +412,7 @@ public final class Node implements Protocol, RoomGateway {
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
+                case Message.ErasureRequest request -> requireNonNull(eraser).answerRequest(connection, request);
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {
                     offers.answerOffer(connection, offer);

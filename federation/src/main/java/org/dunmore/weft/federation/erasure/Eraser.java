@@ -1,8 +1,12 @@
 package org.dunmore.weft.federation.erasure;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.ErasureProof;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -12,7 +16,11 @@ import org.dunmore.weft.core.view.RedactionScan;
 import org.dunmore.weft.core.view.Redactions;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.erasure.ProofPublisher.Timing;
+import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.ErasureRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms the redactions of this server's events, and erases what any origin has confirmed (docs/erasure.md). */
@@ -30,10 +38,16 @@ public final class Eraser {
     private final Function<Room, RoomView> views;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
+    private final ProofPublisher republisher;
+    private final ProofRequests requests;
+
+    /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
+    private final Set<EventId> requestedIds = new HashSet<>();
 
     public Eraser(
             NodeContext context,
             RoomGateway gateway,
+            Outbox outbox,
             Function<Room, RoomView> views,
             BooleanSupplier storageAvailable) {
         this.context = context;
@@ -46,14 +60,16 @@ public final class Eraser {
                 Table.UNCONFIRMED_REDACTIONS,
                 CONFIRMATION_DELAY_MILLIS,
                 this::evaluateRedaction);
-        ProofPublisher republisher = new ProofPublisher(
+        requests = new ProofRequests(context, outbox, new AnswerListener());
+        republisher = new ProofPublisher(
                 context,
                 gateway,
                 jobs,
                 Table.UNPUBLISHED_PROOFS,
                 REPUBLICATION_DELAY_MILLIS / 2
                         + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS),
-                (_, erased) -> new ProofPublisher.Request(erased, ProofPublisher.Timing.AFTER_DELAY));
+                (_, erased) -> new ProofPublisher.Request(
+                        erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null));
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
@@ -64,6 +80,10 @@ public final class Eraser {
     /** Returns whether everything that the stored events allow to be confirmed and erased has been. */
     public boolean isIdle() {
         return jobs.isIdle() && !confirmer.isWaiting();
+    }
+
+    public void answerRequest(Connection connection, ErasureRequest request) {
+        requests.answerRequest(connection, request);
     }
 
     /** Queues the redactions that a release without erasure stored. A crash repeats the scan. */
@@ -86,20 +106,48 @@ public final class Eraser {
         Redactions redactions = views.apply(room).getRedactions();
         StoredEvent target = redactions.findTarget(redaction);
         if (target == null
-                || !ErasureProof.maySign(
-                        context.identity().certificate(), room.getOrigin(target).getCertificate())
                 || !target.isErasable()
                 || !target.hasVerifiableRemnant()
                 || target.getErasureProof() != null) {
             return null;
         }
-        boolean local = Identifiers.isUserOfServer(redaction.getSender(), context.getServerName());
+        boolean ownTarget = ErasureProof.maySign(
+                context.identity().certificate(), room.getOrigin(target).getCertificate());
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        if (!ownTarget && levels.exceedsServer(levels.getRedactLevel(), context.getServerName())) {
+            return null;
+        }
+        boolean local = ownTarget && Identifiers.isUserOfServer(redaction.getSender(), context.getServerName());
         return switch (redactions.computeEffect(redaction, target)) {
             case APPLIED ->
                 new ProofPublisher.Request(
-                        target, local ? ProofPublisher.Timing.NOW : ProofPublisher.Timing.AFTER_DELAY);
-            case SUPPRESSED -> new ProofPublisher.Request(target, ProofPublisher.Timing.AFTER_STATE_CHANGE);
+                        target,
+                        local ? Timing.NOW : Timing.AFTER_DELAY,
+                        ownTarget ? null : () -> requests.requestProof(room, redaction.getPosition(), target));
+            case SUPPRESSED -> new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
             case INVALID -> null;
         };
+    }
+
+    private final class AnswerListener implements ProofRequests.Listener {
+        @Override
+        public void onAnswered(Room room, int redactionPosition, int targetPosition, @Nullable ErasureProof proof) {
+            StoredEvent target = room.getEvent(targetPosition);
+            // A demotion may have suppressed the redaction since the request.
+            Redactions.Effect effect =
+                    views.apply(room).getRedactions().computeEffect(room.getEvent(redactionPosition), target);
+            if (proof == null) {
+                confirmer.removeEntry(room, redactionPosition);
+            } else if (effect == Redactions.Effect.APPLIED && target.getErasureProof() == null) {
+                room.eraseContent(targetPosition, proof);
+                requestedIds.add(target.getId());
+                republisher.addEntry(room, targetPosition);
+            }
+        }
+
+        @Override
+        public void onDrained() {
+            confirmer.reevaluateEntries();
+        }
     }
 }

@@ -38,8 +38,13 @@ final class ProofPublisher {
         AFTER_STATE_CHANGE
     }
 
-    /** Asks for the stored proof of {@code target}, or for this server's signature if it has none. */
-    record Request(StoredEvent target, Timing timing) {}
+    /**
+     * Asks for the stored proof of {@code target}, or for this server's signature if it has none.
+     *
+     * @param remoteRequest if not null, it runs instead, and the entry stays queued
+     */
+    record Request(
+            StoredEvent target, Timing timing, @Nullable Runnable remoteRequest) {}
 
     /** Decides what an entry of the queue needs. */
     interface Policy {
@@ -84,6 +89,10 @@ final class ProofPublisher {
 
     void removeEntry(Room room, int position) {
         context.store().delete(createKey(room, position));
+    }
+
+    void reevaluateEntries() {
+        queues.values().forEach(queue -> queue.startPassFrom(0));
     }
 
     boolean isQueued(Room room, int position) {
@@ -171,6 +180,8 @@ final class ProofPublisher {
                     removeEntry(room, position);
                 } else if (request.timing == Timing.AFTER_DELAY && position >= dueLength) {
                     startDelay();
+                } else if (request.remoteRequest != null) {
+                    request.remoteRequest.run();
                 } else if (request.timing != Timing.AFTER_STATE_CHANGE
                         && context.rooms().canMerge(room)) {
                     proofs.put(request.target.getId(), obtainProof(request.target));

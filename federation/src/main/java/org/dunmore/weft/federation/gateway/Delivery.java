@@ -5,16 +5,17 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message;
 
 /** A message about one event, which the {@link Outbox} repeats to one server until an answer completes it. */
-abstract class Delivery {
+public abstract class Delivery {
     /** Each kind has its own queue for a recipient, so that refused invites delay no withdrawal and no offer. */
-    enum Kind {
+    public enum Kind {
         /** There are a few offers for each room, and a recipient may refuse one forever, so they have no window. */
         OFFER(Integer.MAX_VALUE, 100, 30_000),
         /** The recipient must answer regularly. */
         PERIODIC_OFFER(Integer.MAX_VALUE, 5000, 5000),
         /** A full inbox costs 32 invites of about 1 kB in 300 s, which is under 1 kbit/s. */
         INVITE(32, 2000, 300_000),
-        INVITE_UPDATE(32, 2000, 300_000);
+        INVITE_UPDATE(32, 2000, 300_000),
+        ERASURE_REQUEST(32, 2000, 300_000);
 
         /** The limit on deliveries that were sent and are not complete. */
         final int windowSize;
@@ -30,7 +31,7 @@ abstract class Delivery {
     }
 
     /** How soon the recipient is dialed, in descending order. */
-    enum Priority {
+    public enum Priority {
         /** Dial at once, and retry at the rate of a room's parent. */
         URGENT,
         /** Dial at once, and retry within the budget for probes. */
@@ -41,16 +42,16 @@ abstract class Delivery {
 
     final Kind kind;
     final String serverName;
-    final EventId eventId;
+    protected final EventId eventId;
 
-    Delivery(Kind kind, String serverName, EventId eventId) {
+    protected Delivery(Kind kind, String serverName, EventId eventId) {
         this.kind = kind;
         this.serverName = serverName;
         this.eventId = eventId;
     }
 
-    abstract void sendMessage(Connection connection);
+    protected abstract void sendMessage(Connection connection);
 
     /** Handles the recipient's answer about {@link #eventId}, and returns whether it completes the delivery. */
-    abstract boolean handleAnswer(Message.Answer answer);
+    protected abstract boolean handleAnswer(Message.Answer answer);
 }

@@ -416,7 +416,7 @@ public final class MemberEventDelivery {
         }
 
         @Override
-        void sendMessage(Connection connection) {
+        protected void sendMessage(Connection connection) {
             connection.sendMessage(createMessage());
         }
 
@@ -432,7 +432,7 @@ public final class MemberEventDelivery {
         }
 
         @Override
-        boolean handleAnswer(Message.Answer answer) {
+        protected boolean handleAnswer(Message.Answer answer) {
             // A receipt for a canceled action can arrive after the next action's message has left.
             if (!(answer instanceof InviteReceipt receipt)
                     || (action == Action.WITHDRAW) != (receipt.status() == InviteStatus.WITHDRAWN)) {

@@ -20,12 +20,12 @@ final class OfferDelivery extends Delivery {
     }
 
     @Override
-    void sendMessage(Connection connection) {
+    protected void sendMessage(Connection connection) {
         connection.sendMessage(new Offer(roomId, eventId));
     }
 
     @Override
-    boolean handleAnswer(Message.Answer answer) {
+    protected boolean handleAnswer(Message.Answer answer) {
         boolean settled = answer instanceof Receipt receipt && receipt.settled();
         if (settled) {
             completionListener.accept(this);

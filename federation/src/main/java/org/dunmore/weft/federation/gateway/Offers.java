@@ -79,7 +79,7 @@ public final class Offers {
         }
 
         @Override
-        void sendMessage(Connection connection) {
+        protected void sendMessage(Connection connection) {
             if (!connection.equals(lastConnection)) {
                 lastConnection = connection;
                 receiptDeadline = context.scheduler().getNow() + RECEIPT_TIMEOUT_MILLIS;
@@ -90,7 +90,7 @@ public final class Offers {
         }
 
         @Override
-        boolean handleAnswer(Message.Answer answer) {
+        protected boolean handleAnswer(Message.Answer answer) {
             receiptDeadline = context.scheduler().getNow() + RECEIPT_TIMEOUT_MILLIS;
             if (answer instanceof Receipt receipt && receipt.settled() && confirmedTips.isEmpty()) {
                 confirmedTips = receipt.tips();

@@ -75,7 +75,7 @@ public final class Outbox {
     }
 
     /** Starts {@code delivery} once all writes so far are durable. */
-    void addDelivery(Delivery delivery, Priority priority) {
+    public void addDelivery(Delivery delivery, Priority priority) {
         unsyncedDeliveries.put(delivery, priority);
         newDeliveries.add(delivery);
         syncAlarm.wakeNow();

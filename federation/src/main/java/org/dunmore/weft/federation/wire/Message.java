@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.wire;
 
 import java.util.List;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -233,6 +234,16 @@ public sealed interface Message {
 
     /** Answers an {@link Invite} or {@link InviteUpdate}, once its effect is durable. */
     record InviteReceipt(RoomId roomId, EventId eventId, InviteStatus status) implements Answer {}
+
+    /** Asks a server that has left the room to consent to the erasure of its event {@code eventId}. */
+    record ErasureRequest(RoomId roomId, EventId eventId) implements RoomMessage {}
+
+    /** Answers an {@link ErasureRequest}. A null {@code proof} is a refusal, which is final only if {@code settled}. */
+    record ErasureReceipt(
+            RoomId roomId,
+            EventId eventId,
+            boolean settled,
+            @Nullable ErasureProof proof) implements Answer {}
 
     /** What became of an invite at its user's server. */
     enum InviteStatus {

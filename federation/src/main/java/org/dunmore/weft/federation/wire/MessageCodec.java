@@ -9,6 +9,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
@@ -118,6 +119,17 @@ public final class MessageCodec {
                 writeEnum(
                         m.status(),
                         writeHeader(41, m, out).writeBytes(m.eventId().toBytes()));
+            case Message.ErasureRequest m -> m.eventId().write(writeHeader(60, m, out));
+            case Message.ErasureReceipt m -> {
+                ErasureProof proof = m.proof();
+                writeHeader(61, m, out)
+                        .writeBytes(m.eventId().toBytes())
+                        .writeBoolean(m.settled())
+                        .writeBoolean(proof != null);
+                if (proof != null) {
+                    proof.write(out);
+                }
+            }
             case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
                 writeHeader(28, m, out)
@@ -167,6 +179,13 @@ public final class MessageCodec {
             case 41 ->
                 new Message.InviteReceipt(
                         RoomId.read(in), EventId.read(in), readEnum(Message.InviteStatus.values(), in));
+            case 60 -> new Message.ErasureRequest(RoomId.read(in), EventId.read(in));
+            case 61 ->
+                new Message.ErasureReceipt(
+                        RoomId.read(in),
+                        EventId.read(in),
+                        in.readBoolean(),
+                        in.readBoolean() ? ErasureProof.read(in) : null);
             case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));

@@ -96,6 +96,66 @@ class ErasureTest {
         awaitErasure(fixture, target, 0, 1, 2);
     }
 
+    /** Server 2 has a moderator. Only the creator's server 0 may ask the origin, and it restarts before the answer. */
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "banned", "banned while down", "wiped"})
+    void originThatHasLeftConfirmsOnRequest(String departure) {
+        Fixture fixture = Fixture.createFixture(3);
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitConvergence(0, 1, 2);
+        if (departure.equals("banned while down")) {
+            fixture.splitNetwork(1);
+        }
+        fixture.awaitEvent(
+                0,
+                departure.equals("left") ? fixture.setMembership(1, 1, "leave") : fixture.setMembership(0, 1, "ban"));
+        fixture.simulation()
+                .awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 50)));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+        fixture.splitNetwork(1);
+        EventId redaction = redactEvent(fixture, 2, target);
+        fixture.simulation().runFor(SETTLE_MILLIS);
+        fixture.restartServer(0, _ -> {});
+        if (departure.equals("wiped")) {
+            fixture.restartServer(1, SimulatedServer::wipeDisk);
+        }
+        fixture.getNetwork().healNetwork();
+
+        awaitErasure(fixture, target, 0, 2);
+        assertThat(fixture.hasEvent(1, redaction)).isFalse();
+    }
+
+    @Test
+    void moreRedactionsThanPendingRequestsFollowABan() {
+        Fixture fixture = Fixture.createFixture(2);
+        int startPosition = fixture.getRoom(0).getLength();
+        fixture.awaitEvent(0, fixture.sendMessages(1, 1100));
+        List<EventId> targets = fixture.listEventIds(0).subList(startPosition, startPosition + 1100);
+        fixture.setMembership(0, 1, "ban");
+        targets.forEach(target -> redactEvent(fixture, 0, target));
+
+        fixture.simulation().runFor(SETTLE_MILLIS);
+
+        assertThat(targets).allMatch(target -> isErased(fixture, 0, target));
+    }
+
+    /** Server 2 sees a creator's leave that the origin does not, so it asks as the server of a demoted moderator could. */
+    @Test
+    void originThatHasLeftRefusesAServerBelowTheTopLevel() {
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.simulation()
+                .awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(2), 50)));
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        fixture.awaitEvent(2, fixture.setMembership(0, 0, "leave"));
+        redactEvent(fixture, 2, target);
+
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(isErased(fixture, 2, target)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void demotionPreventsErasureOnlyIfTheOriginKnowsIt(boolean originKnowsDemotion) {

@@ -1,0 +1,45 @@
+package org.dunmore.weft.federation.erasure;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+
+/** The servers of a room's joined users with the highest power level, if that level permits redactions. */
+final class TopLevelServers {
+    private record CachedNames(int frontier, Set<String> serverNames) {}
+
+    private final Map<Room, CachedNames> cache = new HashMap<>();
+
+    boolean includesServer(Room room, String serverName) {
+        CachedNames cached = cache.get(room);
+        if (cached == null || cached.frontier != room.getCurrentFrontier()) {
+            cached = new CachedNames(room.getCurrentFrontier(), findServerNames(room.getCurrentState()));
+            cache.put(room, cached);
+        }
+        return cached.serverNames.contains(serverName);
+    }
+
+    private static Set<String> findServerNames(RoomState state) {
+        PowerLevels levels = state.getPowerLevels();
+        NavigableMap<Long, Set<String>> namesByLevel = new TreeMap<>();
+        state.forEach(event -> {
+            long level = event.getMembership() == Membership.JOIN
+                    ? levels.getUserLevel(event.getStateKey())
+                    : Long.MIN_VALUE;
+            if (level >= levels.getRedactLevel()) {
+                namesByLevel
+                        .computeIfAbsent(level, _ -> new HashSet<>())
+                        .add(Identifiers.getServerName(event.getStateKey()));
+            }
+        });
+        return namesByLevel.isEmpty() ? Set.of() : namesByLevel.lastEntry().getValue();
+    }
+}
