@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class RelationIndex {
     private static final int SLICE_EVENT_COUNT = 2048;
     private static final int SLICE_CONTENT_BYTES = 256 << 10;
+    private static final int MAX_RECENT_EVENTS = 2048;
+    private static final int MAX_PARSED_EVENTS = 64;
     private static final int HASH_BYTES = 16;
 
     /** A key holds 1 plus the index in this list, or 0 for any other type. */
@@ -94,6 +98,28 @@ public final class RelationIndex {
                 && !openChildren(hashParent(room.getEvent(position).getId()), null)
                         .readChildren(false, 1)
                         .isEmpty();
+    }
+
+    /**
+     * Returns the children that {@code sender} wrote with {@code type}, without waiting for the index. It examines the last
+     * {@link #MAX_RECENT_EVENTS} indexed children and as many unindexed events, and parses {@link #MAX_PARSED_EVENTS}.
+     */
+    public Stream<StoredEvent> streamRecentChildren(StoredEvent parent, String type, String sender) {
+        Stream<StoredEvent> indexed =
+                openChildren(hashParent(parent.getId()), type).readChildren(true, MAX_RECENT_EVENTS).stream()
+                        .filter(child -> child.sender().equals(sender))
+                        .map(child -> room.getEvent(child.position()));
+        Stream<StoredEvent> unindexed = IntStream.iterate(
+                        room.getLength() - 1, position -> position >= indexedLength, position -> position - 1)
+                .limit(MAX_RECENT_EVENTS)
+                .mapToObj(room::getEvent)
+                .filter(event -> event.isAccepted()
+                        && !event.isMerge()
+                        && event.getSender().equals(sender));
+        Relation expected = new Relation(type, parent.getId());
+        return Stream.concat(indexed, unindexed)
+                .limit(MAX_PARSED_EVENTS)
+                .filter(event -> expected.equals(Relation.fromBody(event.getBody())));
     }
 
     public static byte[] hashParent(EventId parentId) {

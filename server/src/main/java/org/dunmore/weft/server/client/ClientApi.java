@@ -65,7 +65,7 @@ public final class ClientApi {
         directory.addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory).addRoutes(routes);
         new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
-        new SendEndpoints(routes, rooms, transactions, memberships, aliases).addRoutes();
+        new SendEndpoints(routes, rooms, transactions, memberships, aliases, this::getView).addRoutes();
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());

@@ -38,6 +38,27 @@ class SendTest {
     }
 
     @Test
+    void refusesNestedThreadsAndRepeatedAnnotations() {
+        String rootId = amal.sendText(roomId, "root").getString("event_id");
+        String template = "{'m.relates_to':{'rel_type':'%s','event_id':'%s','key':'%s'}}";
+        String replyId =
+                bo.put(sendPath, template.formatted("m.thread", rootId, "")).getString("event_id");
+        amal.put(sendPath, template.formatted("m.thread", replyId, "")).assertError(400, "M_UNKNOWN");
+
+        String path = roomPath + "/send/m.reaction/";
+        String reaction = template.formatted("m.annotation", replyId, "yes");
+        String reactionId = bo.put(path + 1, reaction).getString("event_id");
+        assertThat(bo.put(path + 1, reaction).getString("event_id")).isEqualTo(reactionId);
+        bo.put(path + 2, reaction).assertError(400, "M_DUPLICATE_ANNOTATION");
+        bo.get(roomPath + "/messages?dir=b").assertOk();
+        bo.put(path + 2, reaction).assertError(400, "M_DUPLICATE_ANNOTATION");
+        amal.put(path + 2, reaction).assertOk();
+        bo.put(path + 3, template.formatted("m.annotation", replyId, "no")).assertOk();
+        bo.put(roomPath + "/redact/" + reactionId + "/4", "{}").assertOk();
+        bo.put(path + 2, reaction).assertOk();
+    }
+
+    @Test
     void transactionIsScopedToDeviceRoomAndEndpoint() {
         String otherRoomId = amal.createRoom("{}");
         assertThat(Stream.of(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
@@ -14,6 +15,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -29,18 +31,21 @@ public final class SendEndpoints {
     private final Transactions transactions;
     private final Memberships memberships;
     private final Aliases aliases;
+    private final Function<Room, RoomView> views;
 
     public SendEndpoints(
             SessionRouter routes,
             RoomAccess rooms,
             Transactions transactions,
             Memberships memberships,
-            Aliases aliases) {
+            Aliases aliases,
+            Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
         this.transactions = transactions;
         this.memberships = memberships;
         this.aliases = aliases;
+        this.views = views;
     }
 
     public void addRoutes() {
@@ -82,11 +87,10 @@ public final class SendEndpoints {
             if (type.equals(EventTypes.REDACTION)) {
                 requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
             }
-            StoredEvent event = transactions.runTransaction(
-                    room,
-                    transaction,
-                    request.getBody(),
-                    () -> rooms.authorEvent(room, session.userId(), type, null, content.object()));
+            StoredEvent event = transactions.runTransaction(room, transaction, request.getBody(), () -> {
+                RelationRules.validateRelation(views.apply(room), session.userId(), type, content.object());
+                return rooms.authorEvent(room, session.userId(), type, null, content.object());
+            });
             return createResponse(event);
         });
     }

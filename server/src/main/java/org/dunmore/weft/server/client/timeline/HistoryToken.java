@@ -1,9 +1,11 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,24 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
     /** Returns the bound for reading in a direction. A bound that was carried along applies to its direction only. */
     int getLogBound(boolean backward) {
         return anchor == null || beforeAnchor == backward ? logBound : NO_BOUND;
+    }
+
+    /** Returns a test for the log positions of the events that follow this point. Unindexed events follow any anchor. */
+    IntPredicate selectLaterPositions(RoomReader reader) {
+        int bound = getLogBound(true);
+        IntPredicate exceedsBound = position -> bound != NO_BOUND && position >= bound;
+        if (anchor == null) {
+            return exceedsBound;
+        }
+        HistoryOrder order = reader.view().getOrder();
+        int anchorPosition = reader.getRoom().findPosition(anchor);
+        int indexedLength = reader.getRoom().getLength() - order.getBacklog();
+        return exceedsBound.or(position -> {
+            int comparison = Math.max(position, anchorPosition) < indexedLength
+                    ? order.comparePositions(position, anchorPosition)
+                    : Integer.compare(position, anchorPosition);
+            return comparison > 0 || (comparison == 0 && beforeAnchor);
+        });
     }
 
     @Override

@@ -1,8 +1,11 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventTypes;
@@ -10,6 +13,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,18 +50,24 @@ final class StateEndpoints {
         return Response.fromJson(output.getBytes().toByteArray());
     }
 
-    /** Ignores {@code at}: the readable state is at least as new, and /sync will bring the client to it. */
     Response getMembers(Request request) {
         RoomReader reader = services.openReader(request);
         Membership included = parseMembership(request, "membership");
         Membership excluded = parseMembership(request, "not_membership");
+        IntPredicate isLater = HistoryToken.fromRequest(request, "at", reader).selectLaterPositions(reader);
         // Given both, the specification asks for the members that satisfy either.
         Predicate<Membership> isSelected = membership -> excluded == Membership.NONE
                 ? included == Membership.NONE || membership == included
                 : membership != excluded || membership == included;
-        List<StateEvent> members = StateStream.selectEvents(
-                reader.getReadableState(),
-                event -> event.getType().equals(EventTypes.MEMBER) && isSelected.test(event.getMembership()));
+        List<StateEvent> members =
+                StateStream.selectEvents(
+                                reader.getReadableState(),
+                                event -> event.getType().equals(EventTypes.MEMBER))
+                        .stream()
+                        .flatMap(event -> Stream.ofNullable(findEarlierVersion(reader, event, isLater)))
+                        .filter(event -> isSelected.test(event.getMembership()))
+                        .sorted(Comparator.comparingInt(StateEvent::getPosition))
+                        .toList();
         return StateStream.streamEvents(
                 request, reader, new JsonOutput(4096).beginObject().beginArray("chunk"), "]}", members);
     }
@@ -80,6 +90,17 @@ final class StateEndpoints {
             }
             output.writeEscapedName(member.getStateKey()).writeRaw(Json.MAPPER.writeValueAsBytes(profile));
         });
+    }
+
+    /** Undoes the changes of {@code event}'s key that satisfy {@code isLater}, as far as {@code reader} sees them. */
+    private static @Nullable StateEvent findEarlierVersion(RoomReader reader, StateEvent event, IntPredicate isLater) {
+        StateEvent version = event;
+        while (version != null
+                && isLater.test(version.getPosition())
+                && reader.access().canSee(version.getPosition())) {
+            version = version.getReplacedEvent();
+        }
+        return version;
     }
 
     private static JsonNode readContent(RoomReader reader, StateEvent event) {

@@ -58,6 +58,29 @@ class ReadAccessTest extends TwoServerRoom {
     }
 
     @Test
+    void membersAtATokenOmitLaterChangesAndRevealNoHiddenOnes() {
+        String token = alice.get("/sync").assertOk().get("next_batch").stringValue();
+        JsonNode expected = alice.get(room, "/members").assertOk();
+        setVisibility("joined");
+        EventId ban = creator.setMembership(room, bob, "ban");
+        dave.setMembership(room, dave, "join");
+        JsonNode context = alice.get(room, "/context/" + ban + "?limit=0").assertOk();
+
+        assertThat(alice.get(room, "/members?at=" + token).assertOk()).isEqualTo(expected);
+        String pathBeforeBan = "/members?at=" + context.get("start").stringValue();
+        assertThat(alice.get(room, pathBeforeBan).assertOk()).isEqualTo(expected);
+        assertThat(TestUser.listIds(
+                        alice.get(room, "/members?at=" + context.get("end").stringValue())
+                                .assertOk()
+                                .get("chunk")))
+                .hasSize(expected.get("chunk").size())
+                .contains(ban.toString());
+        assertThat(TestUser.listIds(dave.get(room, pathBeforeBan).assertOk().get("chunk")))
+                .contains(ban.toString());
+        alice.get(room, "/members?at=x").assertError(400, "M_INVALID_PARAM");
+    }
+
+    @Test
     void formerMemberReadsOnlyThePastOfTheRemoval() {
         bob.sendText(room, "before");
         healServers();
