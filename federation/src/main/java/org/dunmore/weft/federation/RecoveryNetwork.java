@@ -33,6 +33,11 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
     }
 
     @Override
+    public boolean isDialingUnknownSeed() {
+        return peers.isDialingUnknownSeed();
+    }
+
+    @Override
     public boolean isReceivingLargeGap() {
         return scheduler.getNow() - replicator.getLastBulkMillis() < MAX_BULK_PAUSE_MILLIS;
     }

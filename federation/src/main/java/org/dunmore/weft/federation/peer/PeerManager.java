@@ -336,6 +336,11 @@ public final class PeerManager {
         listener.onPeerChanged(connection.getPeer());
     }
 
+    /** Returns whether the first dial of a seed that the directory lacks has neither completed nor failed. */
+    public boolean isDialingUnknownSeed() {
+        return seedDialer.isFirstDialPending();
+    }
+
     /** Connects to the seeds, which may have a descriptor that this server lacks. */
     public void requestDirectory() {
         seedDialer.requestConnections();

@@ -17,6 +17,7 @@ final class SeedDialer {
         final String address;
         final Backoff backoff;
         boolean needed = true;
+        boolean dialEnded;
         long connectionId;
         int roundTripMillis;
 
@@ -51,6 +52,10 @@ final class SeedDialer {
         alarm.wakeNow();
     }
 
+    boolean isFirstDialPending() {
+        return seeds.stream().anyMatch(seed -> seed.connectionId != 0 && !seed.dialEnded);
+    }
+
     void handleDialed(long connectionId, int roundTripMillis) {
         Seed seed = findSeed(connectionId);
         if (seed != null) {
@@ -74,6 +79,7 @@ final class SeedDialer {
         Seed seed = findSeed(connectionId);
         if (seed != null) {
             seed.connectionId = 0;
+            seed.dialEnded = true;
             seed.backoff.recordFailure(scheduler.getNow());
             alarm.wakeNow();
         }

@@ -70,6 +70,8 @@ final class DirectorySweep {
             alarm.wakeAfter(INTERVAL_MILLIS);
             return;
         }
+        boolean keepsFailedPeers =
+                retriesFailedDials || recovery.awaitsFarPeer(context.scheduler().getNow());
         List<Peer> remaining = network.getPeers().stream()
                 .filter(peer ->
                         !peer.getAddresses().isEmpty() && !peer.getName().equals(context.getServerName()))
@@ -78,7 +80,7 @@ final class DirectorySweep {
                         .thenComparing(peer -> !coveringNames.contains(peer.getName())))
                 .limit(startedEmpty || recovery.isLossSuspected() ? Long.MAX_VALUE : MAX_PRECAUTIONARY_PEER_COUNT)
                 .filter(peer -> !recovery.hasListed(peer)
-                        && (retriesFailedDials || !dialedPeers.contains(peer) || !peer.isUnreachable()))
+                        && (keepsFailedPeers || !dialedPeers.contains(peer) || !peer.isUnreachable()))
                 .filter(peer -> !peer.isConnected() || !dialedPeers.contains(peer))
                 .toList();
         boolean urgent = !settings.metered() && (!startedEmpty || recovery.isLossSuspected());
@@ -100,8 +102,8 @@ final class DirectorySweep {
         return dialedPeers.contains(peer);
     }
 
-    /** Returns the dialed servers that have neither answered nor failed yet. */
-    Stream<Peer> streamPendingPeers() {
-        return dialedPeers.stream().filter(peer -> !peer.isUnreachable() && !recovery.hasListed(peer));
+    /** Returns the dialed servers that have not sent their list yet. */
+    Stream<Peer> streamUnlistedPeers() {
+        return dialedPeers.stream().filter(peer -> !recovery.hasListed(peer));
     }
 }

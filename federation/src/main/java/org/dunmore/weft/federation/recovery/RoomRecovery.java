@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
@@ -46,7 +48,8 @@ public final class RoomRecovery implements RecoveryGate {
     /** TCP, TLS, the list, the proof and one to spare. */
     private static final int CONTACT_ROUND_TRIPS = 5;
 
-    private static final int MAX_ROUND_TRIP_MILLIS = 1500;
+    private static final int FAR_PEER_ROUND_TRIPS = 3;
+    private static final int MAX_ROUND_TRIP_MILLIS = 3000;
 
     /** The limit on all waiting since the start. Only a room that was provably lost and has come back raises it. */
     private static final long MAX_WAIT_MILLIS = 60_000;
@@ -70,6 +73,8 @@ public final class RoomRecovery implements RecoveryGate {
         /** Fetches the room, which may be unknown so far, at least up to {@code eventId}. The peer holds that event. */
         void fetchRoom(Connection connection, RoomId roomId, EventId eventId);
 
+        boolean isDialingUnknownSeed();
+
         boolean isReceivingLargeGap();
     }
 
@@ -80,6 +85,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final Network network;
     private final RoomCompleteness completeness;
     private final RoomLister lister;
+    private final LongestRoundTrip longestRoundTrip;
     private final TransactionBackup transactions;
     private final DirectorySweep sweep;
     private final Alarm alarm;
@@ -125,6 +131,7 @@ public final class RoomRecovery implements RecoveryGate {
                 network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
         completeness = new RoomCompleteness(context.rooms());
         transactions = new TransactionBackup(context);
+        longestRoundTrip = new LongestRoundTrip(context.store());
         lister = new RoomLister(context);
         alarm = new Alarm(scheduler, this::updateRecovery);
         sweep = new DirectorySweep(context, this, completeness, network);
@@ -138,7 +145,7 @@ public final class RoomRecovery implements RecoveryGate {
         }
         return writtenRoomIds.contains(roomId)
                 || (context.rooms().findRoom(roomId) != null
-                        && (serving || !completeness.isUncompared(roomId))
+                        && (serving || !completeness.isUncompared(roomId) || !awaitsMember(roomId))
                         // A member that is about to connect may hold the tags of the returned events.
                         && !(completeness.wasIncomplete(roomId) && awaitsContact(scheduler.getNow()))
                         && comparisons.values().stream().noneMatch(comparison -> comparison.isRestoring(roomId)));
@@ -200,6 +207,7 @@ public final class RoomRecovery implements RecoveryGate {
     public void handleConnected(Connection connection) {
         Peer peer = connection.getPeer();
         handlePeerChanged(peer);
+        longestRoundTrip.recordRoundTrip(Math.min(peer.getRoundTripMillis(), MAX_ROUND_TRIP_MILLIS));
         transactions.handleConnected(connection);
         if (lossSuspected
                 || comparisons.containsKey(peer)
@@ -214,7 +222,9 @@ public final class RoomRecovery implements RecoveryGate {
 
     /** Takes note of a server that may be new to the directory. */
     public void handlePeerChanged(Peer peer) {
-        firstKnownMillis.putIfAbsent(peer, scheduler.getNow());
+        if (firstKnownMillis.putIfAbsent(peer, scheduler.getNow()) == null && lossSuspected && waiting) {
+            lastContactMillis = scheduler.getNow();
+        }
         if ((lossSuspected || context.settings().isBehindNat()) && !sweep.hasDialed(peer)) {
             sweep.resumeSweep();
         }
@@ -314,7 +324,9 @@ public final class RoomRecovery implements RecoveryGate {
         // Once clients have been answered, only an unrepaired loss makes them wait again.
         waiting = (waiting || recovering)
                 && remainingWaitMillis > 0
-                && (awaitsContact(now) || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
+                && (awaitsContact(now)
+                        || awaitsFarPeer(now)
+                        || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
         serving |= !waiting;
         if (recovering && !waiting) {
             repeatComparisons(now);
@@ -353,10 +365,42 @@ public final class RoomRecovery implements RecoveryGate {
                 && (hasAnyList() || startedWithoutPeers);
     }
 
+    /** Without a suspected loss the stored members are trusted, so a slow or hostile non-member delays no room. */
+    private boolean awaitsMember(RoomId roomId) {
+        long now = scheduler.getNow();
+        RoomServers members = requireNonNull(context.rooms().findRoom(roomId)).getServers();
+        Stream<Peer> awaitedPeers = Stream.concat(
+                streamConnectingPeers(now),
+                comparisons.entrySet().stream()
+                        .filter(entry -> entry.getValue().isAwaited())
+                        .map(Map.Entry::getKey));
+        return now < lastContactMillis + CONTACT_TIMEOUT_MILLIS
+                || awaitedPeers.anyMatch(peer -> lossSuspected || members.isJoined(peer.getName()));
+    }
+
     private boolean awaitsContact(long now) {
         boolean expectsPeer = lossSuspected || completeness.getUncomparedCount() > 0 || !hasAnyList();
         return (expectsPeer && now < lastContactMillis + CONTACT_TIMEOUT_MILLIS)
-                || sweep.streamPendingPeers().anyMatch(peer -> now < getContactDeadlineMillis(peer));
+                || (startedWithoutPeers && !hasAnyList() && network.isDialingUnknownSeed())
+                || streamConnectingPeers(now).findAny().isPresent();
+    }
+
+    private Stream<Peer> streamConnectingPeers(long now) {
+        return sweep.streamUnlistedPeers()
+                .filter(peer -> !peer.isUnreachable() && now < getContactDeadlineMillis(peer));
+    }
+
+    /**
+     * Room lists also wait for a second dial, because the first can time out before the round trip is known, and for a wiped
+     * server's directory.
+     */
+    boolean awaitsFarPeer(long now) {
+        return now
+                        < lastContactMillis
+                                + CONTACT_TIMEOUT_MILLIS
+                                + (long) FAR_PEER_ROUND_TRIPS * longestRoundTrip.getMillis()
+                && ((startedWithoutPeers && lossSuspected)
+                        || sweep.streamUnlistedPeers().findAny().isPresent());
     }
 
     private void releaseWaiters(long now) {

@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -55,6 +57,7 @@ final class PromiseChecker {
     boolean checksEvents = true;
 
     private long contentBytes;
+    private final Set<SimulatedServer> serversWithDiskLoss = new HashSet<>();
     private final Map<String, SimulatedServer> serversByName = new HashMap<>();
     private final Map<SimulatedServer, List<Confirmation>> confirmations = new HashMap<>();
     private final Map<EventId, KnownEvent> knownEvents = new HashMap<>();
@@ -124,6 +127,11 @@ final class PromiseChecker {
     /** Releases {@code server} from P1 for what it has confirmed so far. */
     void recordDiskLoss(SimulatedServer server) {
         confirmations.remove(server);
+        serversWithDiskLoss.add(server);
+    }
+
+    boolean hasLostDisk(SimulatedServer server) {
+        return serversWithDiskLoss.contains(server);
     }
 
     /** Returns whether an honest server other than the first holder has ever stored the event. */

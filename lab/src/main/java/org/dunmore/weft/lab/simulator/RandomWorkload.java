@@ -52,7 +52,10 @@ final class RandomWorkload {
     /** P3: a server that has run this long confirms a send without waiting for any other. */
     private static final long RECOVERY_MILLIS = 2000;
 
-    /** The same for a server that has reached another since its start, and must first compare its rooms. */
+    /** A server that has reached a member since its start may take this much longer, to compare the room with it. */
+    private static final long COMPARISON_ROUND_TRIPS = 5;
+
+    /** The limit for a server that has lost a disk and reached another server, which may be returning its events. */
     private static final long COMPARISON_MILLIS = 12_000;
 
     /** The same in a room that the server did not hold at its start, and may be fetching back. */
@@ -238,14 +241,13 @@ final class RandomWorkload {
             return user.sendMessages(roomId, CHECKPOINT_EVENT_COUNT - random.nextInt(30), 10);
         }
         ServerProcess process = user.server().getProcess();
-        boolean reachedPeer =
-                process.getNode().getPeerStatuses().stream().anyMatch(peer -> peer.roundTripMillis() >= 0);
-        long startupMillis = reachedPeer ? COMPARISON_MILLIS : RECOVERY_MILLIS;
         CompletableFuture<?> response = user.sendMessage(roomId);
         if (user.server().isHonest()
                 && isJoined(user, roomId)
                 && process.getMonotonicMillis()
-                        > (process.hasStartedWith(roomId) ? startupMillis : ROOM_RECOVERY_MILLIS)) {
+                        > (process.hasStartedWith(roomId)
+                                ? getStartupMillis(user.server(), roomId)
+                                : ROOM_RECOVERY_MILLIS)) {
             int pauseCount = process.getPauseCount();
             boolean paused = process.isPaused();
             simulation.scheduleAction(CONFIRMATION_TIMEOUT_MILLIS, () -> {
@@ -256,6 +258,18 @@ final class RandomWorkload {
             });
         }
         return response;
+    }
+
+    private long getStartupMillis(SimulatedServer server, RoomId roomId) {
+        boolean hasLostData = simulation.checker.hasLostDisk(server);
+        return server.getNode().getPeerStatuses().stream()
+                .filter(peer -> peer.roundTripMillis() >= 0
+                        && (hasLostData || server.getRoom(roomId).getServers().isJoined(peer.name())))
+                .mapToLong(peer -> hasLostData
+                        ? COMPARISON_MILLIS
+                        : RECOVERY_MILLIS + COMPARISON_ROUND_TRIPS * peer.roundTripMillis())
+                .max()
+                .orElse(RECOVERY_MILLIS);
     }
 
     private CompletableFuture<?> sendBulk(SimulatedUser user, RoomId roomId, int count, int textLength) {

@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.wire.Message.RoomListRequest;
 import org.dunmore.weft.federation.wire.Message.RoomProofRequest;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -56,6 +57,30 @@ class HostileRecoveryTest {
             simulation.runFor(100);
             assertThat(recovery.isReady(null)).isTrue();
         }
+    }
+
+    @Test
+    void nonMemberThatWithholdsItsListDelaysNoSendAfterARestart() {
+        Attack attack = new Attack() {
+            @Override
+            public boolean permitsInbound(PeerConnection peer, Message message) {
+                return !(message instanceof RoomListRequest);
+            }
+
+            @Override
+            public void attackPeer(PeerConnection peer) {
+                peer.sendMessage(new Message.Pong());
+            }
+        };
+        AttackFixture fixture = new AttackFixture(1, 3, List.of(new AttackFixture.Attacker(2, _ -> attack, 2)));
+        Simulation simulation = fixture.simulation;
+        RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
+        simulation.runFor(5000);
+        fixture.startAttacks();
+        simulation.selectServers(0, 1).forEach(SimulatedServer::kill);
+        simulation.getServer(1).start();
+
+        simulation.runUntil(simulation.getUser(1).sendMessage(roomId)::isDone, 2000, () -> "the send still waits");
     }
 
     private static Attack dropRequests(Class<? extends Message> type) {

@@ -12,6 +12,8 @@ import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a server that starts from an old or empty disk answers its clients. */
 class RecoveryTest {
@@ -42,6 +44,41 @@ class RecoveryTest {
         assertRecovery(simulation, List.of(fixture.roomId()), server -> {
             simulation.runFor(600_000);
             server.wipeDisk();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 900, 1400, 2500})
+    void wipedServerWaitsForAFarSeedAndAFarMember(int roundTripMillis) {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getServer(0).setMetered(true);
+        simulation.getServer(1).setSeeds(simulation.selectServers(2));
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0, 2), simulation.selectServers(1), 256_000, roundTripMillis, 0);
+
+        assertRecovery(simulation, List.of(fixture.roomId()), server -> {
+            simulation.runFor(600_000);
+            server.wipeDisk();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 900, 1400, 2500})
+    void restoredServerWaitsForAFarMember(int roundTripMillis) {
+        Fixture fixture = Fixture.createFixture(2);
+        Simulation simulation = fixture.simulation();
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, roundTripMillis, 0);
+        fixture.restartServer(1, _ -> {});
+        simulation.runFor(60_000);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+
+        assertRecovery(simulation, List.of(simulation.createRoom(simulation.getServers())), server -> {
+            simulation.runFor(600_000);
+            server.restoreDisk(snapshot);
         });
     }
 
