@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The SHA-256 of an event's canonical encoding. Ordered as unsigned bytes. */
 public final class EventId implements Comparable<EventId> {
     public static final int BYTES = 32;
+    public static final int PREFIX_BITS = 40;
 
     /** Stands for an absent ID in an encoding. */
     public static final EventId ZERO = new EventId(new byte[BYTES]);
@@ -68,6 +69,11 @@ public final class EventId implements Comparable<EventId> {
     /** Returns the first eight bytes. */
     public long getLeadingWord() {
         return word0;
+    }
+
+    /** Returns the first {@link #PREFIX_BITS} bits, which seldom match another ID of one room by chance. */
+    public long getPrefix() {
+        return word0 >>> (Long.SIZE - PREFIX_BITS);
     }
 
     public void write(ByteWriter writer) {

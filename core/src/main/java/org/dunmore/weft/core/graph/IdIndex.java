@@ -59,39 +59,54 @@ final class IdIndex {
         }
     }
 
+    /** Returns the position of any event whose {@link EventId#getPrefix()} is {@code prefix}, or -1. */
+    int findPositionByPrefix(long prefix) {
+        EventId paddedId = new EventId(prefix << (Long.SIZE - EventId.PREFIX_BITS), 0, 0, 0);
+        int position = findRecentPosition(paddedId, false);
+        return position >= 0 ? position : findOlderPosition(paddedId, false);
+    }
+
     /** Returns the position of {@code id} if it is among the newest events, else -1, without a scan of the store. */
     int findRecentPosition(EventId id) {
-        int position = probeCurrentTable(id);
+        return findRecentPosition(id, true);
+    }
+
+    private int findRecentPosition(EventId id, boolean exact) {
+        int position = probeCurrentTable(id, exact);
         for (int start = generationStart - GENERATION_SIZE; position < 0 && start >= 0; start -= GENERATION_SIZE) {
             int[] table = fullTables.peek(roomNumber, start);
             if (table == null) {
                 break;
             }
-            position = probeFullTable(table, start, id);
+            position = probeFullTable(table, start, id, exact);
         }
         return position;
     }
 
     /** Returns the position of {@code id}, which {@link #findRecentPosition} has not found, or -1. */
     int findOlderPosition(EventId id) {
+        return findOlderPosition(id, true);
+    }
+
+    private int findOlderPosition(EventId id, boolean exact) {
         int recentStart = generationStart;
         while (recentStart > 0 && fullTables.peek(roomNumber, recentStart - GENERATION_SIZE) != null) {
             recentStart -= GENERATION_SIZE;
         }
         int ringStart = generationStart - generationStart % RING_SIZE;
-        int position = recentStart > ringStart ? scanBucket((int) (getPrefix(id) >>> Integer.SIZE), id) : -1;
+        int position = recentStart > ringStart ? scanBucket((int) (getPrefix(id) >>> Integer.SIZE), id, exact) : -1;
         return position >= 0 || Math.min(recentStart, ringStart) == 0
                 ? position
-                : scanBucket(BUCKET_COUNT + (int) (getPrefix(id) >>> (Integer.SIZE - SPLIT_BITS)), id);
+                : scanBucket(BUCKET_COUNT + (int) (getPrefix(id) >>> (Integer.SIZE - SPLIT_BITS)), id, exact);
     }
 
-    private int scanBucket(int bucket, EventId id) {
+    private int scanBucket(int bucket, EventId id, boolean exact) {
         int fingerprint = (int) getPrefix(id);
         int[] position = {-1};
         store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
             for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
                 if (ByteReader.getInt(value, offset) == fingerprint
-                        && hasId(ByteReader.getInt(value, offset + Integer.BYTES), id)) {
+                        && hasId(ByteReader.getInt(value, offset + Integer.BYTES), id, exact)) {
                     position[0] = ByteReader.getInt(value, offset + Integer.BYTES);
                 }
             }
@@ -100,25 +115,25 @@ final class IdIndex {
         return position[0];
     }
 
-    private int probeFullTable(int[] table, int startPosition, EventId id) {
+    private int probeFullTable(int[] table, int startPosition, EventId id, boolean exact) {
         int fingerprint = (int) getPrefix(id);
         int mask = table.length - 1;
         for (int slot = fingerprint & mask; table[slot] != 0; slot = (slot + 1) & mask) {
             int position = startPosition + (table[slot] & OFFSET_MASK) - 1;
-            if ((table[slot] ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id)) {
+            if ((table[slot] ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id, exact)) {
                 return position;
             }
         }
         return -1;
     }
 
-    private int probeCurrentTable(EventId id) {
+    private int probeCurrentTable(EventId id, boolean exact) {
         long[] table = currentTable;
         long prefix = getPrefix(id);
         int mask = table.length - 1;
         for (int slot = (int) prefix & mask; table[slot] != 0; slot = (slot + 1) & mask) {
             int position = generationStart + getOffset(table[slot]);
-            if (table[slot] >>> 24 == prefix && hasId(position, id)) {
+            if (table[slot] >>> 24 == prefix && hasId(position, id, exact)) {
                 return position;
             }
         }
@@ -177,8 +192,9 @@ final class IdIndex {
         }
     }
 
-    private boolean hasId(int position, EventId id) {
-        return log.getEvent(position).getId().equals(id);
+    private boolean hasId(int position, EventId id, boolean exact) {
+        EventId storedId = log.getEvent(position).getId();
+        return exact ? storedId.equals(id) : storedId.getPrefix() == id.getPrefix();
     }
 
     /** Returns the bucket in the upper half, and the fingerprint in the lower. */

@@ -1,0 +1,68 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+
+/**
+ * The output of one connection that waits to share a packet, which costs 129 bytes with its acknowledgement. The batch is
+ * released at its earliest deadline, or ahead of any other message. See journal/live-bytes.md.
+ */
+public final class SendBatch {
+    private static final int BATCHES_PER_ROUND_TRIP = 4;
+    private static final long MAX_STREAM_DELAY_MILLIS = 200;
+
+    private final Connection connection;
+    private final Scheduler scheduler;
+    private final Alarm alarm;
+    private final SequencedSet<Connection.StreamWorker> streams = new LinkedHashSet<>();
+    private final List<Message> messages = new ArrayList<>();
+    private long deadlineMillis = Scheduler.NEVER;
+
+    SendBatch(Connection connection, Scheduler scheduler) {
+        this.connection = connection;
+        this.scheduler = scheduler;
+        alarm = new Alarm(scheduler, this::checkDeadline);
+    }
+
+    /** Schedules {@code stream} within a share of the round trip. */
+    public void addStream(Connection.StreamWorker stream) {
+        streams.add(stream);
+        limitDelay(Math.min(
+                MAX_STREAM_DELAY_MILLIS,
+                connection.getPeer().getUncongestedRoundTripMillis() / BATCHES_PER_ROUND_TRIP));
+    }
+
+    /** Sends {@code message} within {@code maxDelayMillis}. The caller limits how many it adds in that time. */
+    public void addMessage(Message message, long maxDelayMillis) {
+        messages.add(message);
+        limitDelay(maxDelayMillis);
+    }
+
+    void releaseOutput() {
+        if (deadlineMillis != Scheduler.NEVER) {
+            deadlineMillis = Scheduler.NEVER;
+            messages.forEach(connection::sendMessage);
+            messages.clear();
+            streams.forEach(connection::scheduleOutbound);
+            streams.clear();
+        }
+    }
+
+    private void limitDelay(long maxDelayMillis) {
+        deadlineMillis = Math.min(deadlineMillis, scheduler.getNow() + maxDelayMillis);
+        checkDeadline();
+    }
+
+    private void checkDeadline() {
+        if (scheduler.getNow() >= deadlineMillis) {
+            releaseOutput();
+        } else {
+            alarm.wakeAt(deadlineMillis);
+        }
+    }
+}
