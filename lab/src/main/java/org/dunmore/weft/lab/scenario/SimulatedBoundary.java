@@ -10,9 +10,11 @@ import java.util.function.ToLongBiFunction;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.PackCodec;
 import org.dunmore.weft.lab.simulator.SimulatedNetwork;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Counts the traffic between groups of simulated servers: the sites that links join, or else the sides of a cut. */
 final class SimulatedBoundary implements Simulation.FrameListener {
@@ -27,6 +29,7 @@ final class SimulatedBoundary implements Simulation.FrameListener {
     private final long startByteCount;
     private final long startDialCount;
     private final long startHandshakeCount;
+    private long eventCount;
 
     SimulatedBoundary(SimulatedNetwork network, List<List<SimulatedServer>> groups) {
         this.network = network;
@@ -48,12 +51,25 @@ final class SimulatedBoundary implements Simulation.FrameListener {
             frameBytesByType.merge(message.getClass().getSimpleName(), (long) frame.length, Long::sum);
             if (message instanceof PackChunk chunk) {
                 packBytes.merge(new Transfer(source, target), (long) chunk.bytes().length, Long::sum);
+                eventCount += chunk.offset() == 0 ? PackCodec.readEventCount(chunk.bytes()) : 0;
             }
         }
     }
 
     long countBytes() {
         return sumPairs(network::countBytes) - startByteCount;
+    }
+
+    /** Reports the IP bytes, and the frame bytes by message type, over the events that crossed. */
+    void putBytesPerEvent(ObjectNode report) {
+        if (eventCount > 0) {
+            ObjectNode frameBytes = report.put("bytes_between_sites", countBytes() / eventCount)
+                    .put("crossings", eventCount)
+                    .put("handshakes", countHandshakes())
+                    .putObject("frame_bytes");
+            frameBytesByType.forEach(
+                    (type, bytes) -> frameBytes.put(type, RunReport.roundValue((double) bytes / eventCount)));
+        }
     }
 
     long countDials() {

@@ -67,6 +67,7 @@ final class SimulatedRun {
 
     private @Nullable SimulatedConvergence convergence;
     private @Nullable SimulatedBoundary boundary;
+    private @Nullable SimulatedBoundary waitBoundary;
     private Map<Integer, Long> initialLinkBytes = Map.of();
     private boolean attacking;
     private boolean loadRunning;
@@ -169,6 +170,9 @@ final class SimulatedRun {
         simulation.getServers().forEach(traffic::watchDeliveries);
         simulation.addFrameListener((source, target, frame) -> {
             frameCount++;
+            if (waitBoundary != null) {
+                waitBoundary.onFrame(source, target, frame);
+            }
             if (boundary != null) {
                 boundary.onFrame(source, target, frame);
             }
@@ -250,14 +254,22 @@ final class SimulatedRun {
         long startBytes = network.countBytes(servers, servers);
         long startFrameCount = frameCount;
         long startEventCount = traffic.getLiveEventCount();
+        SimulatedBoundary siteBoundary = new SimulatedBoundary(
+                network,
+                scenario.cluster().sites.values().stream()
+                        .map(simulation::selectServers)
+                        .toList());
+        waitBoundary = siteBoundary;
         simulation.runFor(millis);
+        waitBoundary = null;
         long eventCount = traffic.getLiveEventCount() - startEventCount;
         if (eventCount > 0
                 && traffic.latencies.getPhase() == LatencyRecorder.Phase.NORMAL
                 && !report.has("per_live_event")) {
-            report.putObject("per_live_event")
+            ObjectNode figures = report.putObject("per_live_event")
                     .put("frames", (frameCount - startFrameCount) / eventCount)
                     .put("bytes", (network.countBytes(servers, servers) - startBytes) / eventCount);
+            siteBoundary.putBytesPerEvent(figures);
         }
     }
 
