@@ -2,13 +2,14 @@ package org.dunmore.weft.federation.fetch;
 
 /** Decides whether a stream has lost to another source of the same events. */
 public final class DuplicateMeter {
-    /** Fewer duplicates cost less than the subscription that follows a restart. */
-    private static final int MIN_DUPLICATE_COUNT = 128;
-    /** A stream is kept while its rate is this multiple of its rate in the last window, or of the room's growth. */
+    /** Fewer bytes cost less than the subscription that follows a restart. */
+    private static final int MIN_WINDOW_BYTES = 8000;
+    /** A stream is kept while its rate is this multiple of its rate in the last window, or of the other sources'. */
     private static final double MIN_SPEEDUP = 1.5;
 
     private long windowStartMillis;
     private int windowStartLength;
+    private long byteCount;
     private int eventCount;
     private int duplicateCount;
     private double previousRate;
@@ -18,27 +19,30 @@ public final class DuplicateMeter {
         windowStartMillis = now;
     }
 
-    public void recordPack(int packEventCount, int packDuplicateCount) {
+    public void recordPack(int packBytes, int packEventCount, int packDuplicateCount) {
+        byteCount += packBytes;
         eventCount += packEventCount;
         duplicateCount += packDuplicateCount;
     }
 
     /**
      * Ends the window if it has lasted {@code windowMillis}, and returns whether over {@code maxDuplicateShare} of its
-     * events were duplicates. With {@code windowMillis} above 0, a stream in slow start or gaining on the other source
+     * events were duplicates. With {@code windowMillis} above 0, a stream in slow start or gaining on the other sources
      * has not lost.
      */
     public boolean hasLost(double maxDuplicateShare, long windowMillis, int roomLength, long now) {
-        if (now - windowStartMillis < windowMillis || eventCount < MIN_DUPLICATE_COUNT) {
+        if (now - windowStartMillis < windowMillis || byteCount < MIN_WINDOW_BYTES) {
             return false;
         }
-        double rate = (double) eventCount / Math.max(1, now - windowStartMillis);
+        double rate = (double) byteCount / Math.max(1, now - windowStartMillis);
+        int otherSourceCount = roomLength - windowStartLength - (eventCount - duplicateCount);
         boolean gaining = rate > MIN_SPEEDUP * previousRate
-                || (roomLength > windowStartLength && eventCount > MIN_SPEEDUP * (roomLength - windowStartLength));
+                || (roomLength > windowStartLength && eventCount > MIN_SPEEDUP * otherSourceCount);
         boolean lost = duplicateCount > maxDuplicateShare * eventCount && (windowMillis == 0 || !gaining);
         previousRate = rate;
         windowStartMillis = now;
         windowStartLength = roomLength;
+        byteCount = 0;
         eventCount = 0;
         duplicateCount = 0;
         return lost;

@@ -17,8 +17,8 @@ public final class FetchScheduler {
     private static final int SLOW_PERIODS = 14;
     /** No evidence of progress delays a trial for longer, which leaves 20 s of P4's 60 s for the transfer. */
     private static final long MAX_WAIT_MILLIS = 40_000;
-    /** A gap of this size takes 7 s on 1 Mbit/s, so other links are tried before its goodput is known. */
-    private static final int IMMEDIATE_TRIAL_EVENT_COUNT = 16_384;
+    /** A gap of this size takes 4 s on 1 Mbit/s, so other links are tried before its goodput is known. */
+    private static final int IMMEDIATE_TRIAL_BYTES = 500_000;
     /** A relay that is short of CPU pauses for this long between two packs. */
     private static final long RELAY_PAUSE_MILLIS = 3000;
 
@@ -62,6 +62,7 @@ public final class FetchScheduler {
     private @Nullable FetchSource lastTrial;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     private long gapPackIntervalMillis;
+    private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
 
     /** Records a large pack with new events. */
     public void recordGapPack(long now) {
@@ -69,6 +70,15 @@ public final class FetchScheduler {
         gapPackIntervalMillis =
                 intervalMillis < MAX_WAIT_MILLIS ? Math.max(intervalMillis, gapPackIntervalMillis / 2) : 0;
         lastGapPackMillis = now;
+    }
+
+    /** Returns the size of an event in the last large pack. */
+    public int getEventBytes() {
+        return eventBytes;
+    }
+
+    public void setEventBytes(int byteCount) {
+        eventBytes = byteCount;
     }
 
     public long getLastGapPackMillis() {
@@ -133,9 +143,8 @@ public final class FetchScheduler {
         long turnMillis = periodMillis;
         if (room.gapReported && mayBeLarge) {
             // A relay passes on only whole packs, and one pack can fill a slow link for long.
-            turnMillis = peer.isShared() && peer.isPathSaturated()
-                    ? MAX_WAIT_MILLIS
-                    : Math.max(periodMillis, 2 * gapPackIntervalMillis);
+            turnMillis = Math.max(
+                    (peer.isShared() && peer.isPathSaturated() ? 2 : 1) * periodMillis, 2 * gapPackIntervalMillis);
         }
         long waitMillis = (long) (turn * turnMillis)
                 + room.relayDelayMillis
@@ -150,13 +159,13 @@ public final class FetchScheduler {
         return now - progressMillis >= waitMillis;
     }
 
-    private static boolean isUnusedLinkWorthTrying(Candidate candidate, FetchTarget target, RoomState room, long now) {
+    private boolean isUnusedLinkWorthTrying(Candidate candidate, FetchTarget target, RoomState room, long now) {
         Peer peer = candidate.source.getPeer();
         boolean goodputKnown = now - candidate.missingSinceMillis >= peer.getPeriodMillis();
         return room.unusedSites.contains(peer.getSite())
                 && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
                 && (goodputKnown
-                        || (target.getMissingCount() >= IMMEDIATE_TRIAL_EVENT_COUNT && peer.hasLongRoundTrip()));
+                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES && peer.hasLongRoundTrip()));
     }
 
     /** Only a trial tells a trickling source from a slow link, unless the link shows a queue. */
@@ -165,11 +174,11 @@ public final class FetchScheduler {
         long periodMillis = peer.getPeriodMillis();
         long missingMillis = now - candidate.missingSinceMillis;
         long remainingMillis = target == null ? Scheduler.NEVER : target.estimateRemainingMillis(now);
-        if (remainingMillis <= Math.min(MAX_WAIT_MILLIS, SLOW_PERIODS * periodMillis)
+        long turn = 1L + getRank(peer, room);
+        if (remainingMillis <= Math.min(MAX_WAIT_MILLIS, turn * SLOW_PERIODS * periodMillis)
                 || (peer.isShared() && now < slowTrials.getEndMillis())) {
             return false;
         }
-        long turn = 1L + getRank(peer, room);
         if (peer.isShared() && peer.isPathSaturated()) {
             return missingMillis >= SATURATED_WAIT_FACTOR * turn * MAX_WAIT_MILLIS;
         }

@@ -58,6 +58,10 @@ public final class FetchSource {
         return reason;
     }
 
+    public boolean hasTarget() {
+        return target != null;
+    }
+
     public void setTarget(List<ChainLength> chainLengths, long now) {
         FetchTarget current = measureTarget(now);
         if (current == null) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.fetch;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RateMeter;
 import org.dunmore.weft.federation.wire.Message.Announce;
@@ -33,9 +34,12 @@ public final class FetchTarget {
         return room.getChains().getOrigins().stream()
                 .limit(Announce.MAX_CHAIN_LENGTHS)
                 .map(origin -> new ChainLength(
-                        new ByteReader(origin.getCertificate().key().toBytes()).readInt(),
-                        origin.getLatestBranch().getHeadSequence()))
+                        getKeyPrefix(origin), origin.getLatestBranch().getHeadSequence()))
                 .toList();
+    }
+
+    public static int getKeyPrefix(Origin origin) {
+        return new ByteReader(origin.getCertificate().key().toBytes()).readInt();
     }
 
     /** Replaces the claim, and keeps the progress that {@link #measureProgress} has counted. */

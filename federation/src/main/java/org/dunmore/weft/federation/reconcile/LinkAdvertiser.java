@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.fetch.FetchTarget;
+import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -31,6 +32,7 @@ final class LinkAdvertiser {
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
     private int sentExpectedLength;
+    private long lastDuplicateReportMillis = Scheduler.DISTANT_PAST;
     private long lastBacklogMillis = Scheduler.DISTANT_PAST;
     /** The log's length at the last announcement on any connection, and by how much it had then grown. */
     private int announcedLength;
@@ -70,6 +72,14 @@ final class LinkAdvertiser {
         return Math.min(reportBacklog(connection, now), announceTips(connection, now));
     }
 
+    /** Tells a peer that sends duplicates what this server holds by now, so that its stream skips ahead. */
+    void reportDuplicates(Connection connection, long now) {
+        if (now - lastDuplicateReportMillis >= peer.getPeriodMillis() / 2 && replica.isMember(peer.getName())) {
+            lastDuplicateReportMillis = now;
+            sendAnnouncement(connection, true, now);
+        }
+    }
+
     private long reportBacklog(Connection connection, long now) {
         boolean expectsGap = link.isEager() && replica.isMember(peer.getName()) && replica.isGapReported(link);
         int expectedLength = expectsGap ? replica.getRoom().getLength() + replica.getPendingEventCount(link) : 0;
@@ -103,7 +113,7 @@ final class LinkAdvertiser {
             return Scheduler.NEVER;
         }
         int growth = room.getLength() - announcedLength;
-        boolean largeGrowth = growth >= Announce.LARGE_GAP_EVENT_COUNT && link.getMode() != LinkMode.NONE;
+        boolean largeGrowth = link.getMode() != LinkMode.NONE && GapSize.isLarge(room, announcedLength);
         long interval = replica.getDissemination().getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
         if (largeGrowth && growth >= 2 * announcedGrowth && peer.isShared() && !link.isSending()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
@@ -123,19 +133,26 @@ final class LinkAdvertiser {
                 && !replica.getLoadBudgets().tryAcquireAnnouncement(now)) {
             return slowDueMillis;
         }
+        sendAnnouncement(current, largeGrowth, now);
+        return announcedAllTips ? Scheduler.NEVER : now + interval;
+    }
+
+    private void sendAnnouncement(Connection current, boolean withChainLengths, long now) {
+        Room room = replica.getRoom();
+        int growth = room.getLength() - announcedLength;
         List<EventId> tips = new ArrayList<>(
                 room.getChains().getTips().stream().map(Branch::getHeadId).toList());
         // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.
-        int maxCount = changed && lastAnnounceMillis != Scheduler.DISTANT_PAST ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
+        int maxCount = growth > 0 && lastAnnounceMillis != Scheduler.DISTANT_PAST ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
         announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
         }
-        current.sendMessage(new Announce(roomId, tips, largeGrowth ? FetchTarget.listChainLengths(room) : List.of()));
+        current.sendMessage(
+                new Announce(roomId, tips, withChainLengths ? FetchTarget.listChainLengths(room) : List.of()));
         announcedGrowth = growth;
         announcedLength = room.getLength();
         lastAnnounceMillis = now;
-        return announcedAllTips ? Scheduler.NEVER : now + interval;
     }
 
     /** Forgets what was sent, so that it is sent again. */

@@ -1,14 +1,19 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.fetch.FetchTarget;
 import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.wire.Message.ChainLength;
 
 /**
  * The events that a peer holds, as far as this server can tell.
@@ -23,6 +28,7 @@ final class PeerHoldings {
     private final Room room;
     private final EventSet events;
     private final Map<ServerKey, Integer> sequencesOfUnknownOrigins = new HashMap<>();
+    private final Set<ServerKey> exactOrigins = new HashSet<>();
     private int checkedOriginCount;
     private int lastHeadPosition = -1;
     private boolean diverged;
@@ -63,7 +69,23 @@ final class PeerHoldings {
         return events;
     }
 
+    /** Adds what the peer has received from other sources, on the same assumption as for a head that is not exact. */
+    void addChainLengths(List<ChainLength> chainLengths) {
+        Map<Integer, Integer> lengths =
+                chainLengths.stream().collect(Collectors.toMap(ChainLength::keyPrefix, ChainLength::length, Math::min));
+        for (Origin origin : room.getChains().getOrigins()) {
+            if (origin.getBranches().size() == 1
+                    && !exactOrigins.contains(origin.getCertificate().key())) {
+                events.addPrefix(
+                        origin.getLatestBranch().getIndex(), lengths.getOrDefault(FetchTarget.getKeyPrefix(origin), 0));
+            }
+        }
+    }
+
     private void addHead(Head head) {
+        if (head.exact()) {
+            exactOrigins.add(head.origin());
+        }
         Origin origin = room.getChains().findOrigin(head.origin());
         if (origin == null) {
             if (!head.exact()) {

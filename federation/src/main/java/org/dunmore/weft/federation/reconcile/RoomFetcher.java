@@ -55,7 +55,8 @@ final class RoomFetcher {
             if (subscription.getInbound() != null) {
                 checkOwnStream(link, missingSinceMillis, now);
             } else if (!subscription.isFetching()) {
-                if (gapReported && link.getPeer().isShared()) {
+                if ((gapReported || subscription.source.hasTarget())
+                        && link.getPeer().isShared()) {
                     requireNonNull(connection).measureQueueDelay();
                 }
                 candidates.add(new Candidate(subscription.source, getRelation(link), missingSinceMillis));
@@ -99,7 +100,12 @@ final class RoomFetcher {
         if (reason != FetchReason.STALLED_SOURCE && reason != FetchReason.SLOW_SOURCE) {
             return;
         }
-        tree.recordLateTree(winner.getPeer());
+        // A large gap may be late because of a thin link, for which the parent in this site is not to blame.
+        if (!winner.getPeer().isShared()
+                || tree.getSiteRank() == 0
+                || !winner.getSubscription().source.hasTarget()) {
+            tree.recordLateTree(winner.getPeer());
+        }
         for (RoomLink link : links) {
             InboundStream stream = link.getSubscription().getInbound();
             if (stream != null

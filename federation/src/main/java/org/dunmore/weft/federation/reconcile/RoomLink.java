@@ -58,6 +58,7 @@ public final class RoomLink {
     private @Nullable Connection connection;
     private LinkMode peerMode = LinkMode.NONE;
     private @Nullable OutboundStream outbound;
+    private @Nullable PeerHoldings peerHoldings;
     private Set<Integer> receivedPresence = Set.of();
     private int reportedLength;
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
@@ -224,6 +225,12 @@ public final class RoomLink {
         if (outbound != null) {
             outbound.recordReceived(range, packImport.getDuplicatePositions());
         }
+        if (connection != null
+                && peer.isShared()
+                && byteCount >= InboundStream.MIN_GAP_PACK_BYTES
+                && 2 * packImport.getNewCount() < eventCount) {
+            advertiser.reportDuplicates(connection, replica.getNow());
+        }
         subscription.recordImport(eventCount, byteCount, packImport);
     }
 
@@ -247,6 +254,9 @@ public final class RoomLink {
                 announcedTips.recordTips(announce.tips(), replica.getNow());
                 removalNotice.recordTips(announce.tips());
                 if (!announce.chainLengths().isEmpty() && isCredible()) {
+                    if (peerHoldings != null) {
+                        peerHoldings.addChainLengths(announce.chainLengths());
+                    }
                     subscription.source.setTarget(announce.chainLengths(), replica.getNow());
                     replica.wakeSoon();
                     return (long) MESSAGE_COST + room.getChains().getOrigins().size();
@@ -316,6 +326,7 @@ public final class RoomLink {
             if (startMillis > replica.getNow()) {
                 replica.wakeSoon();
             }
+            peerHoldings = holdings;
             replica.addSendingLink(this);
             outbound.scheduleWork();
         }
@@ -326,6 +337,7 @@ public final class RoomLink {
         if (outbound != null) {
             outbound.close();
             outbound = null;
+            peerHoldings = null;
             replica.removeSendingLink(this);
         }
     }

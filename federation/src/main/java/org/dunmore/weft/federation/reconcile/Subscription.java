@@ -219,6 +219,7 @@ public final class Subscription {
         boolean gapPack = byteCount >= InboundStream.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful);
         if (useful && gapPack) {
+            replica.getFetcher().getScheduler().setEventBytes(byteCount / eventCount);
             replica.recordGapPack(link);
         }
         if (source.recordPack(useful, now)) {
@@ -229,9 +230,9 @@ public final class Subscription {
                 || packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= stream.openedLength);
         // A tree edge is not closed for live duplicates: the faster source may be hostile, and stop at any time.
         boolean counted = avoidable && (gapPack || !link.isTreeEdge());
-        stream.duplicates.recordPack(eventCount, counted ? eventCount - newCount : 0);
+        stream.duplicates.recordPack(byteCount, eventCount, counted ? eventCount - newCount : 0);
         double maxShare = link.isTreeEdge() ? MAX_TREE_DUPLICATE_SHARE : MAX_FETCH_DUPLICATE_SHARE;
-        long windowMillis = peer.hasShortRoundTrip() ? 0 : 2L * peer.getMinRoundTripMillis();
+        long windowMillis = peer.isShared() ? RoomReplica.BUSY_INTERVAL_MILLIS + 2L * peer.getMinRoundTripMillis() : 0;
         if (stream.duplicates.hasLost(maxShare, windowMillis, replica.getRoom().getLength(), now)) {
             if (source.isActive()) {
                 replica.getFetcher().handleDuplicates(source, now);

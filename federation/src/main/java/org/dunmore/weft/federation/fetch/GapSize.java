@@ -1,0 +1,34 @@
+package org.dunmore.weft.federation.fetch;
+
+import org.dunmore.weft.core.graph.Room;
+
+/** Estimates how many bytes events take in a gap. */
+public final class GapSize {
+    /** Against a gap of this size, a handshake or a list of chain lengths is cheap. */
+    public static final int LARGE_BYTES = 48_000;
+
+    public static final int TYPICAL_EVENT_BYTES = 48;
+
+    private static final int SAMPLE_COUNT = 4;
+    /** Fewer events are not worth the samples. */
+    private static final int MIN_EVENT_COUNT = 16;
+
+    private GapSize() {}
+
+    /** Returns whether the events of {@code room} from {@code startPosition} on are a large gap. */
+    public static boolean isLarge(Room room, int startPosition) {
+        int eventCount = room.getLength() - startPosition;
+        if (eventCount < MIN_EVENT_COUNT || eventCount >= LARGE_BYTES / TYPICAL_EVENT_BYTES) {
+            return eventCount >= MIN_EVENT_COUNT;
+        }
+        long contentBytes = 0;
+        for (int index = 0; index < SAMPLE_COUNT; index++) {
+            contentBytes += room.getEvent(room.getLength() - 1 - index * eventCount / SAMPLE_COUNT)
+                    .getBody()
+                    .content()
+                    .length;
+        }
+        // Text compresses to about half.
+        return contentBytes / SAMPLE_COUNT * eventCount / 2 >= LARGE_BYTES;
+    }
+}
