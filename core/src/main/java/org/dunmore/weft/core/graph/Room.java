@@ -105,6 +105,11 @@ public final class Room {
         return idIndex.findRecentPosition(eventId);
     }
 
+    /** Returns the position of any event whose {@link EventId#getPrefix()} is {@code idPrefix}, or -1. */
+    public int findPositionByPrefix(long idPrefix) {
+        return idIndex.findPositionByPrefix(idPrefix);
+    }
+
     /** Returns the end of the pack that was imported at {@code startPosition}: see {@link PackImport#getStoredSuffixLength}. */
     public byte[] getTextBlock(int startPosition) {
         return log.texts.getEncodedBlock(startPosition);

@@ -9,6 +9,7 @@ import org.dunmore.weft.federation.admission.RateMeter;
 import org.dunmore.weft.federation.fetch.DuplicateMeter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Status;
@@ -291,7 +292,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             }
             link.getSubscription().resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
-            link.getSubscription().recordFault("sent an invalid pack: " + e.getMessage());
+            String cause = "sent an invalid pack: " + e.getMessage();
+            if (LivePackCodec.isLivePack(item.bytes) && isCaughtUp()) {
+                link.getSubscription().resynchronizeStream(cause);
+            } else {
+                link.getSubscription().recordFault(cause);
+            }
         }
         cost += packImport == null ? UNDECODED_PACK_COST : packImport.takeCost();
         connection.chargeOverhead(cost, "unusable packs");

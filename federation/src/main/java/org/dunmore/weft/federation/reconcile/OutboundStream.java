@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
@@ -119,6 +120,11 @@ final class OutboundStream implements Connection.StreamWorker {
         if (hasWork()) {
             connection.scheduleOutbound(this);
         }
+    }
+
+    /** Returns whether small packs are live events, for a link on which bytes are scarce. */
+    private boolean isLive() {
+        return caughtUp && mayRead && connection.getPeer().isShared();
     }
 
     void close() {
@@ -257,6 +263,9 @@ final class OutboundStream implements Connection.StreamWorker {
         } else {
             eventCount = buildPack(held, resumePoint == null ? packs.findNextPackStart(cursor, limit) : limit, count);
             cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
+        }
+        if (pendingPack != null && isLive()) {
+            pendingPack = LivePackCodec.shortenPack(pendingPack, room);
         }
         if (pendingPack != null) {
             if (eventCount >= MIN_RECOMPRESSED_COUNT && isLimitedByLink()) {

@@ -7,11 +7,13 @@ import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Chains;
 import org.dunmore.weft.core.graph.HashedPack;
 import org.dunmore.weft.core.graph.LogRange;
+import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,8 @@ final class RoomImporter {
     }
 
     PackImport startImport(byte[] bytes) {
-        return new PackImport(context.rooms(), room, PackCodec.decode(bytes), context.trustRoot());
+        Pack pack = LivePackCodec.isLivePack(bytes) ? LivePackCodec.decode(bytes, room) : PackCodec.decode(bytes);
+        return new PackImport(context.rooms(), room, pack, context.trustRoot());
     }
 
     PackImport startImport(HashedPack pack) {
@@ -109,6 +112,7 @@ final class RoomImporter {
             // The pack waits for the merge event, so that no other server receives the fork tips uncited.
             replica.getSendLimit().extendUnsyncedRange(range.getStartPosition());
         } else if (packImport.getNewCount() == PackCodec.readEventCount(bytes)
+                && !LivePackCodec.isLivePack(bytes)
                 && bytes.length <= packImport.getWeight()) {
             replica.getPacks().addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
         }

@@ -1,0 +1,136 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.wire.LivePackCodec;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.junit.jupiter.api.Test;
+
+class LivePackTest {
+    private static final int FIRST_PREFIX_OFFSET = 3;
+
+    private final Simulation simulation = new Simulation(1, 2);
+    private final List<byte[]> livePacks = new ArrayList<>();
+    private final RoomId roomId;
+    private int subscribeCount;
+
+    /** Replaces the first ID prefix of the next live pack that server 1 receives. */
+    private byte[] replacementPrefix = {};
+
+    LivePackTest() {
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 2_000_000, 600, 0);
+        simulation.getServer(1).setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
+            @Override
+            public void onFrame(long connectionId, byte[] frame) {
+                Message message = MessageCodec.decode(frame);
+                if (message instanceof Message.PackChunk chunk && LivePackCodec.isLivePack(chunk.bytes())) {
+                    livePacks.add(chunk.bytes());
+                    System.arraycopy(
+                            replacementPrefix, 0, chunk.bytes(), FIRST_PREFIX_OFFSET, replacementPrefix.length);
+                    replacementPrefix = new byte[0];
+                }
+                super.onFrame(connectionId, MessageCodec.encode(message));
+            }
+
+            @Override
+            public long poll() {
+                return delegate.poll();
+            }
+
+            @Override
+            public List<Effect> drainEffects() {
+                return delegate.drainEffects();
+            }
+        });
+        simulation.startServers();
+        roomId = simulation.createRoom(simulation.getServers());
+        simulation.runFor(10_000);
+        livePacks.clear();
+        simulation.addFrameListener(
+                (_, _, frame) -> subscribeCount += MessageCodec.decode(frame) instanceof Message.Subscribe ? 1 : 0);
+    }
+
+    @Test
+    void messageIsShorterThanItsSignatureAndText() {
+        String text = "The second water truck has left the port and should reach the northern camp before dark.";
+        sendEvent("m.room.message", "{\"msgtype\":\"m.text\",\"body\":\"" + text + "\",\"m.mentions\":{}}");
+        assertThat(livePacks).singleElement().satisfies(pack -> assertThat(pack).hasSizeLessThan(64 + text.length()));
+    }
+
+    @Test
+    void eventsOfEveryShapeArriveWithoutResynchronization() {
+        sendVariedEvents();
+        assertThat(livePacks).hasSize(5);
+        assertThat(subscribeCount).isZero();
+    }
+
+    @Test
+    void prefixOfAnotherEventCausesResynchronizationAndNoSuspension() {
+        replacementPrefix = Arrays.copyOf(
+                simulation.getServer(1).getRoom(roomId).getEvent(1).getId().toBytes(), EventId.PREFIX_BITS / Byte.SIZE);
+        sendEvent("m.room.message", "{}");
+        assertThat(subscribeCount).isOne();
+        assertThat(simulation.getServer(1).getNode().getSuspensions()).isEmpty();
+    }
+
+    @Test
+    void mutatedPackIsRefusedOrIsAValidColumnarPack() {
+        sendVariedEvents();
+        Room room = simulation.getServer(1).getRoom(roomId);
+        Random random = new Random(1);
+        int refusedCount = 0;
+        for (int index = 0; index < 20_000; index++) {
+            byte[] original = livePacks.get(index % livePacks.size());
+            byte[] bytes =
+                    Arrays.copyOf(original, index % 7 == 0 ? 1 + random.nextInt(original.length + 4) : original.length);
+            random.ints(1 + random.nextInt(3), 0, bytes.length)
+                    .forEach(offset -> bytes[offset] = (byte) random.nextInt());
+            Pack pack;
+            try {
+                pack = LivePackCodec.decode(bytes, room);
+            } catch (MalformedDataException e) {
+                refusedCount++;
+                continue;
+            }
+            byte[] columnar = PackCodec.encode(pack);
+            assertThat(PackCodec.encode(PackCodec.decode(columnar))).isEqualTo(columnar);
+        }
+        assertThat(refusedCount).isBetween(1000, 19_000);
+    }
+
+    private void sendVariedEvents() {
+        sendEvent("m.room.message", "{\"body\":\"ሰላም ለዓለም\",\"msgtype\":\"m.text\"}");
+        sendEvent("m.room.message", "{\"msgtype\":\"m.text\",\"body\":\"\"}");
+        sendEvent(
+                "org.example.type",
+                "{\"m.relates_to\":{\"rel_type\":\"m.thread\"},\"displayname\":\"Zoé 0123456789\"}");
+        SimulatedUser user = simulation.getUser(0);
+        simulation.awaitResult(
+                user.sendEvents(roomId, List.of(user.createBody("m.room.topic", "", "{\"topic\":\"water\"}"))));
+        simulation.runFor(1000);
+        simulation.awaitResult(simulation.getUser(1).sendMessage(roomId));
+        simulation.runFor(1000);
+        simulation.awaitResult(user.sendMessages(roomId, 3, 10));
+        simulation.awaitConvergence(roomId, simulation.getServers());
+    }
+
+    private void sendEvent(String type, String content) {
+        SimulatedUser user = simulation.getUser(0);
+        EventId eventId =
+                simulation.awaitResult(user.sendEvents(roomId, List.of(user.createBody(type, null, content))));
+        simulation.runUntil(() -> simulation.getServer(1).hasEvent(roomId, eventId), 5000, () -> "event " + eventId);
+    }
+}
