@@ -79,6 +79,11 @@ class ClusterTestCase(unittest.TestCase):
         if self.is_cut:
             self.run_cluster_command("heal")
 
+    def run_command(self, server, *arguments):
+        """Returns the output of an operator's command on the server with the index `server`."""
+        config_file = Path(self.servers[server]["data_directory"]).parent / "weft.toml"
+        return subprocess.check_output([WEFT, *arguments, "--config", config_file], text=True)
+
     def restart_servers(self, servers):
         self.run_cluster_command("kill", servers)
         self.run_cluster_command("start", servers)

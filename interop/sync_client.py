@@ -99,6 +99,10 @@ class User:
                 raise
             return None
 
+    def search_messages(self, term: str) -> dict[str, Any]:
+        request = {"search_categories": {"room_events": {"search_term": term}}}
+        return self.send_request("POST", "/search", request)["search_categories"]["room_events"]
+
     def list_history(self, room_id: str) -> list[Event]:
         """Pages backward through /messages, and returns the events in history order."""
         events: list[Event] = []

@@ -198,7 +198,8 @@ public final class StoredEvent {
         return getPackedBody().toBody();
     }
 
-    PackedBody getPackedBody() {
+    /** Like {@link #getBody}, without a copy of the content. */
+    public PackedBody getPackedBody() {
         ByteReader reader = skipToBody();
         Sender sender = new Sender(readSender(reader));
         String type = readType(reader);

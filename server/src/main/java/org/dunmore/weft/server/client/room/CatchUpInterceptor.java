@@ -101,6 +101,8 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     /** An incremental sync does not: it reports each room when that returns. */
     private static boolean dependsOnAllRooms(Request request) {
         return isEndpoint(request, "joined_rooms")
+                || isEndpoint(request, "search")
+                || isEndpoint(request, "user_directory")
                 || (isEndpoint(request, "sync") && request.findQueryParameter("since") == null)
                 || (isEndpoint(request, "profile") && request.getMethod().equals("PUT"));
     }

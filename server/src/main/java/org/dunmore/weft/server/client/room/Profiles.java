@@ -72,7 +72,7 @@ public final class Profiles {
     }
 
     /** Returns an empty object unless {@code userId} is a local user with a display name. */
-    ObjectNode getLocalProfile(String userId) {
+    public ObjectNode getLocalProfile(String userId) {
         return Objects.requireNonNullElseGet(profiles.find(userId), JsonFields::createObject);
     }
 

@@ -1,0 +1,106 @@
+package org.dunmore.weft.server.client.search;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.view.Contents;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one page of the newest matching events by reading the logs. It stores no index (journal/search.md). */
+public final class MessageScan {
+    /** The searched content property of each event type. */
+    public static final Map<String, String> PROPERTIES_BY_TYPE =
+            Map.of(EventTypes.MESSAGE, "body", "m.room.name", "name", "m.room.topic", "topic");
+
+    /** After this many matches, the text of an event that cannot be on the page is not read. */
+    private static final int MAX_COUNTED_MATCHES = 1000;
+
+    private static final int ROWS_PER_CLOCK_READ = 16;
+
+    private final SearchTerms terms;
+    private final Set<String> properties;
+    private final int limit;
+    private final @Nullable SearchHit upperBound;
+    private final ArrayDeque<Room> rooms;
+    private final PriorityQueue<SearchHit> hits = new PriorityQueue<>();
+    private int endPosition = Integer.MAX_VALUE;
+    private int matchCount;
+
+    /** {@code upperBound} is the last hit of the previous page, or null. */
+    public MessageScan(
+            List<Room> rooms, SearchTerms terms, Set<String> properties, int limit, @Nullable SearchHit upperBound) {
+        this.rooms = new ArrayDeque<>(terms.getWords().isEmpty() ? List.of() : rooms);
+        this.terms = terms;
+        this.properties = properties;
+        this.limit = limit;
+        this.upperBound = upperBound;
+    }
+
+    /** Returns the room of the next slice, or null when the scan is complete. */
+    public @Nullable Room findCurrentRoom() {
+        return rooms.peek();
+    }
+
+    /** Reads the current room until {@code deadlineNanos}. {@code visibility} tests the position of each match. */
+    public void scanSlice(IntPredicate visibility, long deadlineNanos) {
+        Room room = rooms.element();
+        endPosition = Math.min(endPosition, room.getLength());
+        while (endPosition > 0) {
+            examineEvent(room, room.getEvent(--endPosition), visibility);
+            if (endPosition % ROWS_PER_CLOCK_READ == 0 && System.nanoTime() - deadlineNanos > 0) {
+                return;
+            }
+        }
+        rooms.remove();
+        endPosition = Integer.MAX_VALUE;
+    }
+
+    /** Returns the hits, the newest first. One beyond the limit shows that another page exists. */
+    public List<SearchHit> listHits() {
+        return hits.stream().sorted(Comparator.reverseOrder()).toList();
+    }
+
+    public int getMatchCount() {
+        return Math.min(matchCount, MAX_COUNTED_MATCHES);
+    }
+
+    private void examineEvent(Room room, StoredEvent event, IntPredicate visibility) {
+        if ((matchCount >= MAX_COUNTED_MATCHES && !mayBeOnPage(event.getTimestamp()))
+                || !matchesBody(event.getPackedBody())
+                || !visibility.test(event.getPosition())) {
+            return;
+        }
+        matchCount++;
+        SearchHit hit = new SearchHit(event.getTimestamp(), room.getNumber(), event.getPosition());
+        if (upperBound == null || hit.compareTo(upperBound) < 0) {
+            hits.add(hit);
+            if (hits.size() > limit + 1) {
+                hits.remove();
+            }
+        }
+    }
+
+    private boolean mayBeOnPage(long timestamp) {
+        return (upperBound == null || timestamp <= upperBound.timestamp())
+                && (hits.size() <= limit || timestamp >= hits.element().timestamp());
+    }
+
+    private boolean matchesBody(PackedBody body) {
+        if (!terms.mayMatchJson(body.buffer(), body.textOffset(), body.textLength())) {
+            return false;
+        }
+        String property = PROPERTIES_BY_TYPE.get(body.type());
+        return property != null
+                && properties.contains(property)
+                && terms.matchesText(
+                        Contents.parseContent(body.toBody()).path(property).stringValue(""));
+    }
+}

@@ -1,0 +1,136 @@
+package org.dunmore.weft.server.client.search;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.room.Profiles;
+import org.dunmore.weft.server.http.FairScheduler;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code /user_directory/search}: this server's active users, and the members of the searcher's and of public rooms. */
+public final class UserSearch {
+    private static final int DEFAULT_LIMIT = 10;
+    private static final int MAX_LIMIT = 100;
+
+    /** Other servers' member events can hold a name of any length. */
+    private static final int MAX_NAME_LENGTH = 256;
+
+    private final ServerContext context;
+    private final Accounts accounts;
+    private final Profiles profiles;
+    private final Function<Room, RoomView> views;
+
+    public UserSearch(ServerContext context, Accounts accounts, Profiles profiles, Function<Room, RoomView> views) {
+        this.context = context;
+        this.accounts = accounts;
+        this.profiles = profiles;
+        this.views = views;
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        routes.addAsyncRoute("POST", "/user_directory/search", (request, session) -> {
+            Scan scan = new Scan(JsonFields.parseBody(request), session.userId(), request.getExecutor());
+            request.setDisconnectListener(() -> scan.response.complete(Response.EMPTY_OBJECT));
+            scan.runSlice();
+            return scan.response;
+        });
+    }
+
+    private final class Scan {
+        final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final SearchTerms terms;
+        private final int limit;
+        private final String searcherId;
+        private final Executor executor;
+        private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+        private final Set<String> examinedUserIds = new HashSet<>();
+        private final TreeMap<String, ObjectNode> resultsByUserId = new TreeMap<>();
+        private boolean limited;
+
+        Scan(JsonFields body, String searcherId, Executor executor) {
+            this.searcherId = searcherId;
+            this.executor = executor;
+            terms = new SearchTerms(body.getString("search_term"));
+            limit = Math.min(body.getCount("limit", DEFAULT_LIMIT), MAX_LIMIT);
+            accounts.listUserIds().forEach(userId -> steps.add(() -> examineLocalUser(userId)));
+            context.rooms().getRooms().forEach(room -> steps.add(() -> examineRoom(room)));
+        }
+
+        void runSlice() {
+            long startNanos = System.nanoTime();
+            try {
+                while (!steps.isEmpty() && !response.isDone()) {
+                    steps.remove().run();
+                    if (System.nanoTime() - startNanos > FairScheduler.SLICE_NANOS) {
+                        executor.execute(this::runSlice);
+                        return;
+                    }
+                }
+                response.complete(Response.fromJson(Map.of("results", resultsByUserId.values(), "limited", limited)));
+            } catch (RuntimeException e) {
+                response.completeExceptionally(e);
+            }
+        }
+
+        private void examineLocalUser(String userId) {
+            if (accounts.isActive(userId)) {
+                examineProfile(userId, profiles.getLocalProfile(userId));
+            }
+        }
+
+        private void examineRoom(Room room) {
+            RoomState state = room.getCurrentState();
+            if (state.getMembership(searcherId) == Membership.JOIN
+                    || (state.getJoinRule().equals("public")
+                            && state.getMembership(searcherId) != Membership.BAN
+                            && room.getServers().isJoined(context.serverName()))) {
+                state.forEach(event -> {
+                    if (event.getMembership() == Membership.JOIN
+                            && !Identifiers.isUserOfServer(event.getStateKey(), context.serverName())
+                            && examinedUserIds.add(event.getStateKey())) {
+                        steps.add(() -> examineRemoteMember(room, event));
+                    }
+                });
+            }
+        }
+
+        private void examineRemoteMember(Room room, StateEvent member) {
+            examineProfile(
+                    member.getStateKey(),
+                    views.apply(room).isShownInFull(member.getPosition())
+                            ? Contents.parseContent(
+                                    room.getEvent(member.getPosition()).getBody())
+                            : JsonFields.createObject());
+        }
+
+        private void examineProfile(String userId, ObjectNode profile) {
+            String name = profile.path("displayname").stringValue("");
+            boolean hasName = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
+            if (terms.matchesText(hasName ? userId + " " + name : userId)) {
+                ObjectNode result = JsonFields.createObject().put("user_id", userId);
+                resultsByUserId.put(userId, hasName ? result.put("display_name", name) : result);
+                if (resultsByUserId.size() > limit) {
+                    resultsByUserId.pollLastEntry();
+                    limited = true;
+                }
+            }
+        }
+    }
+}
