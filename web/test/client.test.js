@@ -3,4 +3,5 @@ import "./client/account.js";
 import "./client/moderation.js";
 import "./client/outbox.js";
 import "./client/rooms.js";
+import "./client/search.js";
 import "./client/timeline.js";

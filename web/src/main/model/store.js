@@ -1,4 +1,5 @@
 /** @import { Section } from "./room.js" */
+/** @import { Search } from "./search.js" */
 import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
 import { notifyChange } from "./changes.js";
 import { Joins } from "./joins.js";
@@ -22,6 +23,8 @@ class Store {
   directRoomIds = {};
   /** The selected tab of the open room. */
   panel = "chat";
+  /** @type {Search | undefined} the latest search of messages and people */
+  search;
   #selectedRoomId = location.hash.slice(1);
 
   startUpdates() {
@@ -117,6 +120,7 @@ class Store {
       knownRoom && (knownRoom.section === section || section === "leave") ? knownRoom : new Room(roomId, section);
     room.section = section;
     room.applySync(update);
+    this.search?.applyTimeline(roomId, update.timeline?.events ?? []);
     this.rooms.set(roomId, room);
     // After a kick or a ban, the room stays listed with the cause until the user dismisses it.
     const hasLeft = section === "leave" && (room.getOwnMemberEvent()?.sender ?? ownUserId) === ownUserId;

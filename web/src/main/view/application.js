@@ -9,6 +9,7 @@ import { Fragment, h } from "./preact.js";
 import { RoomView } from "./room.js";
 import { CreateRoomForm, DirectMessageForm, RoomFinder } from "./room-forms.js";
 import { RoomList } from "./room-list.js";
+import { SearchPanel } from "./search.js";
 
 export function Application() {
   const room = store.getOpenRoom();
@@ -30,6 +31,7 @@ export function Application() {
         null,
         h("header", null, h("h1", null, "Weft"), h("bdi", { class: "detail" }, ownUserId)),
         h(RoomList, null),
+        h(Disclosure, { label: "searchAll" }, h(SearchPanel, null)),
         h(Disclosure, { label: "joinRoom" }, h(RoomFinder, null)),
         h(Disclosure, { label: "messagePerson" }, h(DirectMessageForm, null)),
         h(Disclosure, { label: "createRoom" }, h(CreateRoomForm, null)),

@@ -1,0 +1,85 @@
+/** @import { SearchResult } from "../model/search.js" */
+import { openDirectRoom } from "../model/actions.js";
+import { Search } from "../model/search.js";
+import { ownUserId } from "../model/storage.js";
+import { store } from "../model/store.js";
+import { formatTime, getText } from "../text/translate.js";
+import { Button, Field, Form, UserName } from "./controls.js";
+import { MessageBody } from "./message-body.js";
+import { h } from "./preact.js";
+import { getRoomTitle } from "./room-list.js";
+
+export function SearchPanel() {
+  return h(
+    "div",
+    { id: "search", class: "stack" },
+    h(
+      Form,
+      { label: "search", action: startSearch, keepsValues: true },
+      h(Field, { label: "searchWords", name: "term", type: "search", required: true }),
+    ),
+    store.search && renderSearch(store.search),
+  );
+}
+
+/** @param {Record<string, string>} fields */
+async function startSearch({ term }) {
+  store.search = undefined;
+  const search = new Search(term);
+  await Promise.all([search.loadPeople(), search.loadPage()]);
+  store.search = search;
+}
+
+/** @param {Search} search */
+function renderSearch(search) {
+  const { people, results } = search;
+  return [
+    h("ul", { class: "rows" }, people.map(renderPerson)),
+    search.hasMorePeople && h("p", { class: "detail" }, getText("morePeopleMatch")),
+    results.map((result) => renderResult(search, result)),
+    people.length + results.length === 0 && h("p", { class: "detail", role: "status" }, getText("noSearchResults")),
+    search.nextToken && h(Button, { label: "searchMore", action: () => search.loadPage() }),
+  ];
+}
+
+/** @param {Search["people"][0]} person */
+function renderPerson({ user_id: userId, display_name: displayName = "" }) {
+  return h(
+    "li",
+    { key: userId },
+    h("div", null, h(UserName, { userId, displayName })),
+    userId !== ownUserId && h(Button, { label: "messageDirectly", action: () => openDirectRoom(userId) }),
+  );
+}
+
+/**
+ * @param {Search} search
+ * @param {SearchResult} result
+ */
+function renderResult(search, result) {
+  const room = store.rooms.get(result.roomId);
+  return h(
+    "section",
+    { key: result.eventId },
+    h("h3", null, h("bdi", null, room ? getRoomTitle(room) : getText("formerRoom"))),
+    result.events.map((event) =>
+      h(
+        "div",
+        { key: event.event_id, class: "message" },
+        h(
+          "p",
+          { class: "sender" },
+          h(UserName, { userId: event.sender, displayName: room?.getDisplayName(event.sender) ?? "" }),
+        ),
+        h(MessageBody, { event }),
+        h("footer", { class: "detail" }, h("bdi", null, formatTime(event.origin_server_ts))),
+      ),
+    ),
+    h(
+      "div",
+      { class: "actions" },
+      !result.hasContext && h(Button, { label: "showContext", action: () => search.loadContext(result) }),
+      room && h(Button, { label: "open", action: () => store.selectRoom(room.id) }),
+    ),
+  );
+}

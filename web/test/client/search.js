@@ -1,0 +1,38 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
+import { pages, readTexts } from "../pages.js";
+
+test("search pages through messages, shows their context, applies a redaction, and finds a person", async () => {
+  const [writer, reader] = await pages.registerUsers(0, 1);
+  await writer.callApi("PUT", `/profile/${writer.id}/displayname`, { displayname: "سائق الإسعاف" });
+  const roomId = await writer.createRoom("Clinic", reader);
+  await writer.sendText(roomId, "وصلت سيارة الإسعاف");
+  const { event_id: eventId } = await writer.sendText(roomId, "<b>crate</b> for a patient");
+  await writer.sendNumbered(roomId, "crate", 20);
+  await writer.sendText(roomId, "last");
+  const page = await pages.openRoom(reader, "Clinic");
+  await waitUntil("the last message has arrived", async () => (await reader.readBodies(roomId)).includes("last"));
+  await clickButton(page, "All rooms");
+
+  const panel = page.locator("#search");
+  await page.getByText("Search messages and people").click();
+  await panel.getByRole("searchbox").fill("CRATE");
+  await clickButton(panel, "Search");
+  await clickButton(panel, "Search further");
+  const result = panel.locator("section", { hasText: "<b>crate</b>" });
+  await result.waitFor();
+  assert.equal((await readTexts(page, "#search")).length, 21);
+  await clickButton(result, "Show nearby messages");
+  await result.getByText("وصلت").waitFor();
+  await writer.callApi("PUT", `/rooms/${roomId}/redact/${eventId}/1`, {});
+  await result.waitFor({ state: "detached" });
+
+  await clickButton(page, "العربية");
+  await page.getByText("البحث عن رسائل وأشخاص").click();
+  await panel.getByRole("searchbox").fill("اسعاف");
+  await clickButton(panel, "بحث");
+  await panel.locator("li", { hasText: writer.id }).waitFor();
+  assert.deepEqual(await readTexts(page, "#search"), ["وصلت سيارة الإسعاف"]);
+  await saveScreenshot(page, "search");
+});
