@@ -22,6 +22,7 @@ import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.Transactions;
+import org.dunmore.weft.server.client.search.UserSearch;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
 import org.dunmore.weft.server.client.timeline.TimelineApi;
@@ -63,6 +64,7 @@ public final class ClientApi {
         profiles.addRoutes(routes);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
+        new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory).addRoutes(routes);
         new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
         new SendEndpoints(routes, rooms, transactions, memberships, aliases, this::getView).addRoutes();

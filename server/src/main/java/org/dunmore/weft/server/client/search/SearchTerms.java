@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -19,7 +20,6 @@ public final class SearchTerms {
 
     // A Shift-And automaton over a prefix of every word. A character's mask is found by its low byte.
     private final long[] characterMasks = new long[256];
-    private final long[] asciiMasks = new long[128];
     private long startBits;
     private long endBits;
 
@@ -42,9 +42,6 @@ public final class SearchTerms {
             }
             endBits |= 1L << (bitIndex - 1);
         }
-        Arrays.setAll(
-                asciiMasks,
-                character -> characterMasks[TextFolding.foldCodePoint(character).charAt(0)]);
     }
 
     public List<String> getWords() {
@@ -56,9 +53,10 @@ public final class SearchTerms {
         return !words.isEmpty() && foldedWords.stream().allMatch(TextFolding.foldText(text)::contains);
     }
 
-    /** Returns false only if no string in these bytes of UTF-8 JSON matches. It takes one pass, and allocates nothing. */
+    /** Returns false only if no string in these bytes of UTF-8 JSON matches. It takes one pass. */
     boolean mayMatchJson(byte[] bytes, int offset, int length) {
-        long[] masks = asciiMasks;
+        long[] masks = characterMasks;
+        char[] foldedUnits = TextFolding.FOLDED_UNITS;
         long start = startBits;
         long state = 0;
         long reachedBits = 0;
@@ -66,27 +64,31 @@ public final class SearchTerms {
         int index = offset;
         while (index < end) {
             int codePoint = bytes[index++];
-            if (codePoint >= 0 && codePoint != '\\') {
-                state = ((state << 1) | start) & masks[codePoint];
+            if (codePoint >= 0) {
+                if (codePoint == '\\' && index < end) {
+                    codePoint = bytes[index++] & 0x7F;
+                    // The other escapes stand for their second character, or for whitespace, which no word has.
+                    if (codePoint == 'u' || codePoint == 'b') {
+                        return true;
+                    }
+                }
+            } else if (codePoint < (byte) 0xE0 && index < end) {
+                codePoint = ((codePoint & 0x1F) << 6) | (bytes[index++] & 0x3F);
+            } else if (codePoint < (byte) 0xF0 && index + 1 < end) {
+                codePoint = ((codePoint & 0x0F) << 12) | ((bytes[index++] & 0x3F) << 6) | (bytes[index++] & 0x3F);
+            } else {
+                codePoint = new String(bytes, index - 1, Math.min(4, end - index + 1), UTF_8).codePointAt(0);
+                index += 3;
+            }
+            int unit = codePoint < foldedUnits.length ? foldedUnits[codePoint] : 0;
+            if (unit != 0) {
+                state = ((state << 1) | start) & masks[unit & 0xFF];
                 reachedBits |= state;
                 continue;
             }
-            if (codePoint < 0) {
-                int continuationCount = codePoint < (byte) 0xE0 ? 1 : codePoint < (byte) 0xF0 ? 2 : 3;
-                codePoint &= 0x3F >> continuationCount;
-                for (; continuationCount > 0 && index < end; continuationCount--) {
-                    codePoint = (codePoint << 6) | (bytes[index++] & 0x3F);
-                }
-            } else if (index < end) {
-                codePoint = bytes[index++] & 0x7F;
-                // The other escapes stand for their second character, or for whitespace, which no word has.
-                if (codePoint == 'u' || codePoint == 'b') {
-                    return true;
-                }
-            }
             String folded = TextFolding.foldCodePoint(codePoint);
             for (int unitIndex = 0; unitIndex < folded.length(); unitIndex++) {
-                state = ((state << 1) | start) & characterMasks[folded.charAt(unitIndex) & 0xFF];
+                state = ((state << 1) | start) & masks[folded.charAt(unitIndex) & 0xFF];
                 reachedBits |= state;
             }
         }

@@ -25,6 +25,9 @@ final class TextFolding {
     /** Covers the planes of common scripts and of emoji. Threads may race, because a string is immutable. */
     private static final @Nullable String[] CACHE = new String[2 << Character.SIZE];
 
+    /** The result of {@link #foldCodePoint} if it has been computed and is one {@code char}, and otherwise 0. */
+    static final char[] FOLDED_UNITS = new char[1 << Character.SIZE];
+
     private TextFolding() {}
 
     static String foldText(String text) {
@@ -48,6 +51,9 @@ final class TextFolding {
                     .forEach(letters::appendCodePoint);
             folded = letters.toString();
             CACHE[codePoint] = folded;
+            if (folded.length() == 1 && codePoint < FOLDED_UNITS.length) {
+                FOLDED_UNITS[codePoint] = folded.charAt(0);
+            }
         }
         return folded;
     }

@@ -56,6 +56,7 @@ public final class TimelineApi {
         new RelationEndpoints(services, history).addRoutes(router);
         StateEndpoints state = new StateEndpoints(services);
         router.addAsyncRoute("GET", "/_matrix/client/v3/sync", sync::getSync)
+                .addAsyncRoute("POST", "/_matrix/client/v3/search", new SearchEndpoint(services)::searchEvents)
                 .addAsyncRoute("GET", ROOM_PATH + "/messages", history::getMessages)
                 .addAsyncRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
                 .addAsyncRoute("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
