@@ -23,9 +23,11 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 
 /** Checks the safety promises: at every append, at every start, and on demand. */
@@ -267,8 +269,9 @@ final class PromiseChecker {
                     process.getServer(),
                     event.getId());
             served.set(position);
-            if (view.showEvent(position, dependencies) != null) {
-                event.getId().write(history.writeBoolean(view.isShownInFull(position)));
+            ShownEvent shown = view.showEvent(position, dependencies);
+            if (shown != null) {
+                event.getId().write(history.writeBoolean(isRedactedByStoredEvent(process, room, shown)));
             } else if (event.isAccepted() && !event.isMerge()) {
                 checkHiddenEvent(room, event);
             }
@@ -276,6 +279,20 @@ final class PromiseChecker {
         requirePromise(
                 served.cardinality() == room.getLength(), "P6: the history of %s omits events", process.getServer());
         return Sha256.hash(history.toByteArray());
+    }
+
+    /**
+     * A proof in a pack erases an event before the erasure event arrives, which a removed server may not read. That is no
+     * difference in history only while the proof is queued for an erasure event of this server.
+     */
+    private static boolean isRedactedByStoredEvent(ServerProcess process, Room room, ShownEvent shown) {
+        StoredEvent event = shown.event();
+        StoredEvent redaction = shown.redaction();
+        if (redaction == null || redaction.getPosition() != event.getPosition()) {
+            return redaction != null;
+        }
+        byte[] key = Table.UNPUBLISHED_PROOFS.createKey(room.getNumber(), event.getOriginIndex(), event.getPosition());
+        return process.disk.get(key) == null;
     }
 
     /** P3: only a moderator's own seal hides an event of an honest server. The workload seals no servers. */

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -177,6 +178,42 @@ class ErasureTest {
             assertThat(fixture.getServer(index).getProcess().getView(room).isShownInFull(room.findPosition(target)))
                     .isEqualTo(originKnowsDemotion);
         }
+    }
+
+    @Test
+    void removedServerThatRefetchesAnErasedEventPublishesTheProof() {
+        Fixture fixture = Fixture.createFixture(3);
+        EventId target = sendSecret(fixture, 0);
+        fixture.awaitConvergence(0, 1, 2);
+        EventId leave = fixture.simulation().awaitResult(fixture.getUser(2).leaveRoom(fixture.roomId()));
+        fixture.awaitConvergence(0, 1, 2);
+        redactEvent(fixture, 0, target);
+        awaitErasure(fixture, target, 0, 1);
+
+        fixture.restartServer(2, SimulatedServer::wipeDisk);
+        fixture.awaitEvent(2, leave);
+        assertThat(fixture.getRoom(2).getTipIds()).containsExactly(leave);
+        assertThat(isErased(fixture, 2, target)).isTrue();
+        fixture.awaitConvergence(2);
+
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+        Room room = fixture.getRoom(2);
+        assertThat(room.getEvent(room.getLength() - 1).getBody().type()).isEqualTo(EventTypes.ERASURE);
+    }
+
+    @Test
+    void checkerReportsAnErasureThatNoEventWillPublish() {
+        Fixture fixture = Fixture.createFixture(2);
+        EventId target = sendSecret(fixture, 0);
+        fixture.awaitConvergence(0, 1);
+        ServerIdentity origin = fixture.getServer(0).getIdentity();
+        eraseLocally(
+                fixture,
+                0,
+                target,
+                ErasureProof.signErasure(origin, origin.certificate().key(), target));
+
+        assertThatThrownBy(() -> fixture.awaitConvergence(0, 1)).hasMessageContaining("differ in history");
     }
 
     @Test
