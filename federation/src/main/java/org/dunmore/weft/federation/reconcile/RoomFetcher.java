@@ -153,9 +153,10 @@ final class RoomFetcher {
     /** A stream that is idle although its own peer has announced more has been misled by a fork, or withholds. */
     private static void checkOwnStream(RoomLink link, long missingSinceMillis, long now) {
         Subscription subscription = link.getSubscription();
+        // At least one period, because a tip counts as missing without a look-up for that long.
+        int periodCount = subscription.hasEmptyTrial() ? 1 : IDLE_STREAM_PERIODS;
         if (now - Math.max(missingSinceMillis, subscription.getIdleSinceMillis())
-                        > IDLE_STREAM_PERIODS * link.getPeer().getPeriodMillis()
-                || subscription.hasEmptyTrial()) {
+                > periodCount * link.getPeer().getPeriodMillis()) {
             subscription.resynchronizeStream("announced events that it did not deliver");
             if (link.isSuspended()) {
                 link.announcedTips.clear();

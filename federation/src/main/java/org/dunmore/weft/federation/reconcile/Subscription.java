@@ -58,6 +58,9 @@ public final class Subscription {
     private Set<ServerKey> suspectedForkOrigins = Set.of();
     private int unproductiveCount;
 
+    /** Whether {@link #unproductiveCount} counts attempts at which this server had no right to the peer's events. */
+    private boolean countedWhileRemoved;
+
     Subscription(RoomReplica replica, RoomLink link) {
         this.replica = replica;
         this.link = link;
@@ -76,12 +79,9 @@ public final class Subscription {
         return overtaken;
     }
 
-    /** Returns whether a trial has been caught up for a period without a new event. */
+    /** Returns whether a trial has caught up without a new event. */
     boolean hasEmptyTrial() {
-        return source.isOnTrial()
-                && inbound != null
-                && !inbound.expectsMore()
-                && replica.getNow() - inbound.getIdleSinceMillis() > peer.getPeriodMillis();
+        return source.isOnTrial() && inbound != null && !inbound.expectsMore();
     }
 
     FetchReason getReason() {
@@ -169,8 +169,11 @@ public final class Subscription {
     /** Restarts the stream after an exchange of heads, which finds forks. A peer for which that never helps is at fault. */
     void resynchronizeStream(String cause) {
         LOG.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
-        if (++unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
-            if (replica.isJoined() || replica.getRoom().getLength() == 0 || !replica.isMember(peer.getName())) {
+        boolean removed = !replica.isJoined() && replica.getRoom().getLength() > 0 && replica.isMember(peer.getName());
+        unproductiveCount = removed == countedWhileRemoved ? unproductiveCount + 1 : 1;
+        countedWhileRemoved = removed;
+        if (unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
+            if (!removed) {
                 recordFault(cause);
             } else {
                 // A member rightly withholds what it announced before it learned of this server's removal.
