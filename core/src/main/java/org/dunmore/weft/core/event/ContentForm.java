@@ -30,7 +30,21 @@ public enum ContentForm {
         return FORMS[number];
     }
 
+    /** Returns false only if {@code content} has no nested object. */
+    public static boolean hasNestedObject(byte[] content) {
+        for (int index = 1; index < content.length; index++) {
+            if (content[index] == '{') {
+                return true;
+            }
+        }
+        return false;
+    }
+
     static ContentForm findShortest(byte[] content) {
+        // Further properties can lie between a prefix and a suffix, and readers expect no relation in a plain form.
+        if (hasNestedObject(content)) {
+            return VERBATIM;
+        }
         if (BODY_FIRST.matchesContent(content)) {
             return BODY_FIRST;
         }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.view;
 
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ public record Relation(String type, EventId parentId) {
 
     /** Returns null unless the content of {@code body} has a {@code rel_type} and a valid {@code event_id}. */
     public static @Nullable Relation fromBody(EventBody body) {
-        return hasNestedObject(body.content()) ? fromContent(Contents.parseContent(body)) : null;
+        return ContentForm.hasNestedObject(body.content()) ? fromContent(Contents.parseContent(body)) : null;
     }
 
     public static @Nullable Relation fromContent(JsonNode content) {
@@ -28,14 +29,5 @@ public record Relation(String type, EventId parentId) {
         } catch (MalformedDataException e) {
             return null;
         }
-    }
-
-    private static boolean hasNestedObject(byte[] content) {
-        for (int index = 1; index < content.length; index++) {
-            if (content[index] == '{') {
-                return true;
-            }
-        }
-        return false;
     }
 }

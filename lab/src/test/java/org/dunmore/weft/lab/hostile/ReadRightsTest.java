@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Heads;
@@ -52,6 +54,7 @@ class ReadRightsTest {
                             simulation.getServer(1).getUser("invited").id())
                     .get(tickCount % 3);
             peer.sendMessage(new Link(roomId, LinkMode.EAGER));
+            peer.sendMessage(new Message.Backlog(roomId, 1_000_000));
             peer.sendMessage(new HeadsRequest(roomId));
             peer.sendMessage(new UnknownRoom(roomId));
             peer.sendMessage(new Subscribe(
@@ -76,6 +79,8 @@ class ReadRightsTest {
                         || message instanceof Announce
                         || message instanceof Presence
                         || message instanceof RoomProof
+                        || message instanceof Message.HoldersQuery
+                        || message instanceof Message.Backlog
                         || (message instanceof Heads heads && !heads.heads().isEmpty()));
     }
 
@@ -116,8 +121,14 @@ class ReadRightsTest {
         });
         fixture.startAttacks();
         for (int step = 0; step < 40; step++) {
-            simulation.awaitResult(simulation.getUser(step % 2).sendMessage(roomId));
+            Node node = simulation.getServer(step % 2).getNode();
+            EventId eventId =
+                    simulation.awaitResult(simulation.getUser(step % 2).sendMessage(roomId));
+            simulation.getServer(step % 2).getProcess().runTask(() -> {
+                var _ = node.countHolders(roomId, eventId);
+            });
             simulation.runFor(530);
+            assertThat(node.getRoomStatus(roomId).pendingEventCount()).isZero();
         }
         return messages;
     }

@@ -59,6 +59,25 @@ class SendTest {
     }
 
     @Test
+    void relationBetweenBodyAndMessageTypeIsAggregated() {
+        String rootId = amal.put(sendPath, "{'body':'root','msgtype':'m.text'}").getString("event_id");
+        bo.put(
+                        sendPath,
+                        "{'body':'x','m.relates_to':{'rel_type':'m.thread','event_id':'" + rootId
+                                + "'},'msgtype':'m.text'}")
+                .assertOk();
+        for (int index = 0; index < 200; index++) {
+            bo.put(sendPath + index, "{'body':'later','msgtype':'m.text'}").assertOk();
+        }
+
+        assertThat(amal.get(roomPath + "/event/" + rootId)
+                        .assertOk()
+                        .at("/unsigned/m.relations/m.thread/count")
+                        .asInt(0))
+                .isEqualTo(1);
+    }
+
+    @Test
     void transactionIsScopedToDeviceRoomAndEndpoint() {
         String otherRoomId = amal.createRoom("{}");
         assertThat(Stream.of(

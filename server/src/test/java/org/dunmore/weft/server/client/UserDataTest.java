@@ -97,6 +97,18 @@ class UserDataTest {
     }
 
     @Test
+    void editIsNoUnreadMessage() {
+        String eventId = bo.sendText(roomId, "first").getString("event_id");
+        int expectedCount = getUnreadCount();
+        bo.put(
+                        roomPath + "/send/m.room.message/edit",
+                        "{'m.relates_to':{'rel_type':'m.replace','event_id':'" + eventId + "'}}")
+                .assertOk();
+
+        assertThat(getUnreadCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
     void threadedReceiptCoversOnlyItsThread() {
         List<String> rootIds = Stream.of("first", "second")
                 .map(text -> bo.sendText(roomId, text).getString("event_id"))

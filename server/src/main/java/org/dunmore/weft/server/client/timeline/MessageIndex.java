@@ -147,10 +147,11 @@ final class MessageIndex {
                     block.length,
                     requireNonNull(room.getStateGraph().findUser(body.sender())).index());
         }
-        if (shown.redaction() == null) {
+        Relation relation = Relation.fromBody(body);
+        if (shown.redaction() == null && (relation == null || !relation.type().equals(Relation.REPLACE))) {
             block.messages.set(block.length);
         }
-        int rootPosition = findThreadRoot(body);
+        int rootPosition = findThreadRoot(relation);
         if (rootPosition >= 0) {
             block.threadRoots.put(block.length, rootPosition);
         }
@@ -161,8 +162,7 @@ final class MessageIndex {
         return targetId == null ? -1 : room.findPosition(targetId);
     }
 
-    private int findThreadRoot(EventBody body) {
-        Relation relation = Relation.fromBody(body);
+    private int findThreadRoot(@Nullable Relation relation) {
         return relation != null && relation.type().equals(Relation.THREAD)
                 ? room.findPosition(relation.parentId())
                 : -1;
