@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,6 +20,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that read a room's state: /state, /members and /joined_members. */
 final class StateEndpoints {
+    /** Bounds the work for {@code at}. Beyond it, members are listed as they are at a later point. */
+    private static final int MAX_UNDONE_CHANGES = 2048;
+
     private final TimelineServices services;
 
     StateEndpoints(TimelineServices services) {
@@ -54,7 +58,10 @@ final class StateEndpoints {
         RoomReader reader = services.openReader(request);
         Membership included = parseMembership(request, "membership");
         Membership excluded = parseMembership(request, "not_membership");
-        IntPredicate isLater = HistoryToken.fromRequest(request, "at", reader).selectLaterPositions(reader);
+        AtomicInteger undoneCount = new AtomicInteger();
+        IntPredicate isLater = HistoryToken.fromRequest(request, "at", reader)
+                .selectLaterPositions(reader)
+                .and(_ -> undoneCount.incrementAndGet() <= MAX_UNDONE_CHANGES);
         // Given both, the specification asks for the members that satisfy either.
         Predicate<Membership> isSelected = membership -> excluded == Membership.NONE
                 ? included == Membership.NONE || membership == included
