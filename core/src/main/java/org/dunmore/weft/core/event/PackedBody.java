@@ -17,6 +17,18 @@ public record PackedBody(
         int textOffset,
         int textLength,
         @Nullable Erasure erasure) {
+    /** Returns whether the content has no plain form, and contains {@code mxc:}. */
+    public boolean mayHaveMediaUri() {
+        if (form == ContentForm.VERBATIM) {
+            for (int i = textOffset + 3; i < textOffset + textLength; i++) {
+                if (buffer[i] == ':' && buffer[i - 1] == 'c' && buffer[i - 2] == 'x' && buffer[i - 3] == 'm') {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     public static PackedBody fromBody(EventBody body) {
         byte[] content = body.content();
         ContentForm form = ContentForm.findShortest(content);

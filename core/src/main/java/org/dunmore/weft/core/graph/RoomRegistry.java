@@ -49,6 +49,7 @@ public final class RoomRegistry {
     private final Map<String, BiConsumer<Room, StoredEvent>> typeListeners = new HashMap<>();
     private final List<ErasureListener> erasureListeners = new ArrayList<>();
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
+    private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
     private int nextRoomNumber;
 
     /** Loads the rooms in {@code store}. {@code wallClock} gives the timestamps of this server's events. */
@@ -103,6 +104,11 @@ public final class RoomRegistry {
     /** Registers a callback for each new accepted event of {@code type}, which runs before the append listeners. */
     public void addTypeListener(String type, BiConsumer<Room, StoredEvent> listener) {
         typeListeners.merge(type, listener, BiConsumer::andThen);
+    }
+
+    /** Sets the callback for each new accepted event that may contain an {@code mxc} URI. */
+    public void setMediaUriListener(BiConsumer<Room, StoredEvent> listener) {
+        mediaUriListener = listener;
     }
 
     public void addErasureListener(ErasureListener listener) {
@@ -212,6 +218,9 @@ public final class RoomRegistry {
                     typeListeners.get(row.entry().packedBody().type());
             if (listener != null && row.accepted()) {
                 listener.accept(room, room.getEvent(position));
+            }
+            if (row.entry().packedBody().mayHaveMediaUri() && row.accepted()) {
+                mediaUriListener.accept(room, room.getEvent(position));
             }
             Erasure erasure = row.entry().packedBody().erasure();
             if (erasure != null && erasure.proof() != null) {

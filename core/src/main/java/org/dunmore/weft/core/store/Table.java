@@ -84,7 +84,13 @@ public enum Table {
     TOKEN_SECTION_QUEUE(0x62),
     MESSAGE_BLOCKS(0x63),
     OUTAGES(0x64),
-    DECLINED_INVITES(0x68);
+    DECLINED_INVITES(0x68),
+
+    // Media: 0x80-0x8F
+    MEDIA_CITATIONS(0x80),
+    MEDIA_DELETIONS(0x81),
+    MEDIA_UPLOADS(0x82),
+    MEDIA_USAGE(0x83);
 
     private final int prefix;
 

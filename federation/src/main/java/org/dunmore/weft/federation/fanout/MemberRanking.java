@@ -14,7 +14,7 @@ import org.dunmore.weft.federation.peer.Peer;
  * A room's servers in an order that every member derives alike. A server takes its parent from those ranked above it,
  * so the links cannot form a cycle, and only the top server of each side of a split has none.
  */
-final class MemberRanking {
+public final class MemberRanking {
     /** With all members near and reachable, each server has this many children. */
     private static final int FAN_OUT = 4;
 
@@ -22,7 +22,7 @@ final class MemberRanking {
     private final Map<Peer, Integer> indexes = new HashMap<>();
     private final int ownIndex;
 
-    MemberRanking(RoomId roomId, Peer self, List<Peer> members) {
+    public MemberRanking(RoomId roomId, Peer self, List<Peer> members) {
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
                 .thenComparingLong(peer -> HashCommon.murmurHash3(
                         peer.getNameHash() ^ roomId.createEventId().getLeadingWord()))
@@ -33,7 +33,7 @@ final class MemberRanking {
     }
 
     /** Returns the other members, highest first. */
-    List<Peer> getRankedMembers() {
+    public List<Peer> getRankedMembers() {
         return rankedMembers;
     }
 
@@ -42,7 +42,7 @@ final class MemberRanking {
         return indexes.getOrDefault(peer, indexes.size());
     }
 
-    boolean ranksAboveSelf(Peer peer) {
+    public boolean ranksAboveSelf(Peer peer) {
         return getIndex(peer) < ownIndex;
     }
 

@@ -18,6 +18,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,6 +42,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MIN_MEAN_CHUNK_BYTES = 64;
     private static final long BUSY_RETRY_MILLIS = 1000;
 
+    /** Reading pauses while a {@link BodySink} buffers this much. Each such amount also restarts the timeout. */
+    private static final int SINK_BUFFER_BYTES = 64 << 10;
+
     final ClientShare share;
     final InputThrottle throttle;
 
@@ -50,6 +55,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** The complete requests behind the one in progress. */
     private final ArrayDeque<Exchange> pipelinedExchanges = new ArrayDeque<>(1);
+
+    /** The sinks of the requests whose handlers have not started. */
+    private final List<BodySink> openSinks = new ArrayList<>();
 
     // Only these fields remain of the request in progress, because what a long poll retains is promoted.
     private boolean inProgress;
@@ -66,6 +74,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private int latestReadBytes;
     private int unsentResponseBytes;
+    private int sinkBufferedBytes;
 
     HttpConnection(HttpServer server, SocketChannel channel) {
         this.server = server;
@@ -155,6 +164,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void channelInactive(ChannelHandlerContext context) {
         incoming = null;
         pipelinedExchanges.clear();
+        openSinks.forEach(BodySink::abortBody);
         if (awaitingHandler && disconnectListener != null) {
             disconnectListener.run();
         }
@@ -225,11 +235,69 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (pipelinedExchanges.size() + 1 >= MAX_PIPELINED_REQUESTS || !share.tryReserveRequestBytes(headBytes)) {
             refuseInput();
-        } else if (!inProgress) {
-            lastProgressNanos = System.nanoTime();
-            if (HttpUtil.is100ContinueExpected(head)) {
-                var _ = channel.writeAndFlush(ResponseEncoder.encodeContinue(channel.alloc()));
+            return;
+        }
+        if (head.decoderResult().isSuccess()) {
+            openSink(exchange);
+        }
+        if (inProgress) {
+            return;
+        }
+        lastProgressNanos = System.nanoTime();
+        boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        if (exchange.refusal != null && (awaitsContinue || (exchange.keepAlive && !exchange.isChunked))) {
+            // The client need not send the body. If it does, the body is discarded.
+            exchange.keepAlive &= !awaitsContinue;
+            finishRequest(exchange);
+        } else if (awaitsContinue) {
+            var _ = channel.writeAndFlush(ResponseEncoder.encodeContinue(channel.alloc()));
+        }
+    }
+
+    private void openSink(Exchange exchange) {
+        try {
+            BodySink sink = server.router.openBodySink(exchange.request);
+            if (sink != null) {
+                exchange.request.setBodySink(sink);
+                openSinks.add(sink);
             }
+        } catch (MatrixException e) {
+            exchange.refusal = e;
+        }
+    }
+
+    private void closeSink(Request request) {
+        BodySink sink = request.getBodySink();
+        if (sink != null && openSinks.remove(sink)) {
+            sink.abortBody();
+        }
+    }
+
+    private void writeToSink(Exchange exchange, BodySink sink, byte[] bytes) {
+        int length = bytes.length;
+        if (!share.tryReserveRequestBytes(length)) {
+            exchange.refusal = createBufferError("request");
+            return;
+        }
+        exchange.streamedBytes += length;
+        if (exchange.streamedBytes % SINK_BUFFER_BYTES < length) {
+            lastProgressNanos = System.nanoTime();
+        }
+        sinkBufferedBytes += length;
+        throttle.setPaused(channel, sinkBufferedBytes >= SINK_BUFFER_BYTES);
+        try {
+            var _ = sink.writeBytes(bytes).whenComplete((_, _) -> releaseSinkBytes(length));
+        } catch (MatrixException e) {
+            exchange.refusal = e;
+            releaseSinkBytes(length);
+        }
+    }
+
+    private void releaseSinkBytes(int byteCount) {
+        if (channel.isActive()) {
+            share.tryReserveRequestBytes(-byteCount);
+            sinkBufferedBytes -= byteCount;
+            throttle.setPaused(channel, sinkBufferedBytes >= SINK_BUFFER_BYTES);
         }
     }
 
@@ -239,7 +307,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (length == 0 || exchange.refusal != null) {
             return;
         }
-        if (exchange.body.size() + length > server.limits.maxBodyBytes()) {
+        BodySink sink = exchange.request.getBodySink();
+        if (sink != null) {
+            writeToSink(exchange, sink, ByteBufUtil.getBytes(content.content()));
+        } else if (exchange.body.size() + length > server.limits.maxBodyBytes()) {
             exchange.refusal = MatrixException.createTooLargeError(
                     "the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
         } else if (share.tryReserveRequestBytes(length)) {
@@ -270,6 +341,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         awaitingHandler = true;
         requestBytes = exchange.headBytes + exchange.body.size();
         if (exchange.refusal != null) {
+            closeSink(request);
             sendResponse(exchange.refusal.toResponse());
         } else if (request.getMethod().equals("OPTIONS")) {
             sendResponse(ResponseEncoder.PREFLIGHT);
@@ -286,6 +358,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         throttle.renewAllowance();
         long previousResponseCount = responseCount;
         server.router.routeRequest(request, responder);
+        closeSink(request);
         adoptHandlerState(request, previousResponseCount);
         // A handler that was delayed sets its state later. A task lets it finish that first.
         request.setChangeListener(
@@ -319,6 +392,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 Response response =
                         reserveResponse(ResponseEncoder.compressIfAccepted(handlerResponse, format.coding()));
                 Response.ChunkSource chunks = response.chunks();
+                if (chunks != null && response.headers().containsKey("content-length")) {
+                    format = new ResponseEncoder.Format(format.coding(), format.keepAlive(), false, format.omitsBody());
+                }
                 writeWhenDurable(
                         () -> server.encoder.encodeResponse(response, format, channel.alloc()),
                         chunks == null || format.omitsBody() ? this::finishResponse : () -> sendChunk(chunks));
@@ -335,6 +411,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void sendChunk(Response.ChunkSource chunks) {
+        var _ = chunks.prepareChunk().whenComplete((_, failure) -> {
+            if (failure == null && channel.isActive()) {
+                sendPreparedChunk(chunks);
+            } else {
+                close();
+            }
+        });
+    }
+
+    private void sendPreparedChunk(Response.ChunkSource chunks) {
         // One task a chunk: a fast reader must not keep the event loop from other work.
         scheduleTask(() -> {
             byte[] chunk = chunks.readChunk();
@@ -418,6 +504,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         final ByteWriter body = new ByteWriter(0);
         final boolean isChunked;
         long chunkCreditBytes = FREE_CHUNK_COUNT * MIN_MEAN_CHUNK_BYTES;
+        long streamedBytes;
         boolean keepAlive;
 
         @Nullable

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
@@ -19,11 +20,18 @@ final class InputThrottle extends ChannelDuplexHandler {
     private final IntPredicate byteReserver;
     private final ArrayDeque<ByteBuf> deferredInput = new ArrayDeque<>(0);
     private int remainingAllowanceBytes = ALLOWANCE_BYTES;
+    private boolean paused;
 
     /** @param byteReserver reserves bytes, or releases a negative count; it returns false if the connection must end */
     InputThrottle(Executor clientExecutor, IntPredicate byteReserver) {
         this.clientExecutor = clientExecutor;
         this.byteReserver = byteReserver;
+    }
+
+    /** Stops or resumes the reading of {@code channel}. Input that was already read is still decoded. */
+    void setPaused(Channel channel, boolean value) {
+        paused = value;
+        channel.config().setAutoRead(isReadable());
     }
 
     void renewAllowance() {
@@ -55,7 +63,7 @@ final class InputThrottle extends ChannelDuplexHandler {
     /** Without this, a decoder that holds an incomplete message would go on reading. */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (deferredInput.isEmpty()) {
+        if (isReadable()) {
             context.read();
         }
     }
@@ -70,6 +78,10 @@ final class InputThrottle extends ChannelDuplexHandler {
         ByteBuf input = deferredInput.remove();
         var _ = byteReserver.test(-input.capacity());
         context.fireChannelRead(input).fireChannelReadComplete();
-        context.channel().config().setAutoRead(deferredInput.isEmpty());
+        context.channel().config().setAutoRead(isReadable());
+    }
+
+    private boolean isReadable() {
+        return deferredInput.isEmpty() && !paused;
     }
 }

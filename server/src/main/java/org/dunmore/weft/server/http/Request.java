@@ -36,6 +36,7 @@ public final class Request {
     private Runnable disconnectListener = () -> {};
     private Runnable changeListener = () -> {};
     private @Nullable String tokenHash;
+    private @Nullable BodySink bodySink;
     private int retainedBytes;
     private Executor executor = Runnable::run;
 
@@ -194,6 +195,15 @@ public final class Request {
 
     void setBody(byte[] newBody) {
         body = newBody;
+    }
+
+    @Nullable
+    BodySink getBodySink() {
+        return bodySink;
+    }
+
+    void setBodySink(@Nullable BodySink sink) {
+        bodySink = sink;
     }
 
     void setExecutor(Executor newExecutor) {

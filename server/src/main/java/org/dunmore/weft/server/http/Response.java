@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -65,6 +66,11 @@ public record Response(
     public interface ChunkSource {
         /** Returns the next chunk, or null at the end of the body. */
         byte @Nullable [] readChunk();
+
+        /** Completes, on the event loop, when {@link #readChunk} will not block. A failure closes the connection. */
+        default CompletableFuture<Void> prepareChunk() {
+            return CompletableFuture.completedFuture(null);
+        }
 
         /** Returns the most memory that this source and one of its chunks take. It is reserved before the head is sent. */
         default int estimateRetainedBytes() {

@@ -50,6 +50,25 @@ public final class Router {
         return this;
     }
 
+    /**
+     * Adds a POST route without parameters whose body is not buffered. {@code sinkFactory} runs when the head has arrived,
+     * and may throw {@link MatrixException}.
+     */
+    public void addStreamingRoute(String path, Function<Request, BodySink> sinkFactory) {
+        addAsyncRoute(
+                "POST", path, request -> requireNonNull(request.getBodySink()).finishBody());
+        openNode(path.split("/", -1)).sinkFactory = sinkFactory;
+    }
+
+    /** Returns the sink for the body of {@code request}, or null unless it matches a streaming route. */
+    @Nullable
+    BodySink openBodySink(Request request) {
+        PathNode node = request.getMethod().equals("POST")
+                ? findNode(root, request.getRawPath().split("/", -1), 0)
+                : null;
+        return node == null || node.sinkFactory == null ? null : node.sinkFactory.apply(request);
+    }
+
     /** Serves every route under {@code prefix} also with {@code aliasSegment} as the prefix's last segment. */
     public void addAlias(String prefix, String aliasSegment) {
         String[] segments = prefix.split("/", -1);
@@ -176,5 +195,8 @@ public final class Router {
 
         final Map<String, PathNode> children = new HashMap<>();
         final Map<String, Route> routes = new TreeMap<>();
+
+        @Nullable
+        Function<Request, BodySink> sinkFactory;
     }
 }
