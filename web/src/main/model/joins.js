@@ -8,6 +8,15 @@ import { RETRY_MILLIS } from "./task.js";
 const JOIN_TIMEOUT_MILLIS = 300_000;
 /** The sync never delivers a room from which the user was removed at once. */
 const SYNC_TIMEOUT_MILLIS = 30_000;
+const PROGRESS_INTERVAL_MILLIS = 2000;
+
+/**
+ * @typedef {object} JoinProgress
+ * @property {string} address
+ * @property {number} [event_count]
+ * @property {number} [pending_event_count]
+ * @property {number} [remaining_ms]
+ */
 
 /**
  * @typedef {object} PendingJoin
@@ -15,8 +24,22 @@ const SYNC_TIMEOUT_MILLIS = 30_000;
  * @property {string} name
  * @property {number} startMillis
  * @property {{roomId: string, deadlineMillis: number}} [confirmation]
+ * @property {JoinProgress} [progress]
  * @property {ApiError} [failure]
  */
+
+/** @param {PendingJoin} entry */
+async function pollProgress(entry) {
+  while (true) {
+    await sleepMillis(PROGRESS_INTERVAL_MILLIS);
+    if (entry.confirmation || entry.failure) return;
+    // The join's own request reports failures.
+    /** @type {{joins: JoinProgress[]}} */
+    const { joins } = await callApi("GET", "/_weft/client/v1/joins").catch(() => ({ joins: [] }));
+    entry.progress = joins.find(({ address }) => address === entry.address) ?? { address: entry.address };
+    notifyChange();
+  }
+}
 
 /** The joins that are running or have failed. */
 export class Joins {
@@ -63,6 +86,7 @@ export class Joins {
     const entry = { address, name, startMillis: Date.now() };
     this.entriesByAddress.set(address, entry);
     notifyChange();
+    void pollProgress(entry);
     while (!entry.failure) {
       try {
         const path = encodePath`/join/${address}?via=${serverName}`;

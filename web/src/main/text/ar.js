@@ -41,6 +41,8 @@ export const ARABIC = {
   join: "انضمام",
   open: "فتح",
   joining: "جارٍ الانضمام: يجلب خادمك سجل الغرفة ({duration}).",
+  joinProgress: "الأحداث: {received} من {total}.",
+  joinEstimate: "الوقت المتبقي نحو {duration}.",
   roomAddress: "عنوان الغرفة",
   roomAddressIs: "عنوان الغرفة: {address}",
   findRoom: "البحث عن غرف عامة (اتركه فارغًا لعرض الكل)",

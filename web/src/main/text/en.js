@@ -38,6 +38,8 @@ export const ENGLISH = {
   join: "Join",
   open: "Open",
   joining: "Joining: your server is fetching the room's history ({duration}).",
+  joinProgress: "{received} of {total} events.",
+  joinEstimate: "About {duration} left.",
   roomAddress: "Room address",
   roomAddressIs: "Room address: {address}",
   findRoom: "Find public rooms (empty for all)",

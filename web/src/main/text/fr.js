@@ -42,6 +42,8 @@ export const FRENCH = {
   join: "Rejoindre",
   open: "Ouvrir",
   joining: "Entrée en cours : votre serveur récupère l’historique du salon ({duration}).",
+  joinProgress: "{received} événements sur {total}.",
+  joinEstimate: "Encore environ {duration}.",
   roomAddress: "Adresse du salon",
   roomAddressIs: "Adresse du salon : {address}",
   findRoom: "Chercher des salons publics (vide pour tous)",

@@ -64,11 +64,18 @@ function renderInvite({ room, title }) {
 }
 
 /** @param {PendingJoin} join */
-export function renderJoinState({ address, startMillis, failure }) {
+export function renderJoinState({ address, startMillis, progress, failure }) {
+  const received = progress?.event_count ?? 0;
+  const total = received + (progress?.pending_event_count ?? 0);
+  const details = [
+    getText("joining", { duration: formatDuration(Date.now() - startMillis) }),
+    total > 0 && getText("joinProgress", { received, total }),
+    progress?.remaining_ms && getText("joinEstimate", { duration: formatDuration(progress.remaining_ms) }),
+  ];
   return failure
     ? [h(ErrorText, { error: failure }), h(Button, { label: "close", action: () => store.joins.removeEntry(address) })]
     : [
-        h("p", { class: "detail" }, getText("joining", { duration: formatDuration(Date.now() - startMillis) })),
-        h("progress", null),
+        h("p", { class: "detail" }, details.filter(Boolean).join(" ")),
+        h("progress", total > 0 ? { key: "known", value: received, max: total } : null),
       ];
 }

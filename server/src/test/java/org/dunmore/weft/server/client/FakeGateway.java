@@ -27,6 +27,7 @@ final class FakeGateway implements RoomGateway {
     /** The real gateway hides the invites to a room that has a joined local user. */
     boolean hidesInvites;
 
+    int pendingEventCount;
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
 
@@ -116,7 +117,7 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
-        return new RoomStatus(List.of(), unreachableSince, 0);
+        return new RoomStatus(List.of(), unreachableSince, pendingEventCount);
     }
 
     @Override

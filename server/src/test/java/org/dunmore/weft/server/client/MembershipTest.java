@@ -80,6 +80,26 @@ class MembershipTest {
     }
 
     @Test
+    void waitingJoinShowsProgressOnlyToUsersWhoMayReadTheRoom() {
+        String path = "/_weft/client/v1/joins";
+        server.gateway.joinOutcome = new CompletableFuture<>();
+        server.gateway.pendingEventCount = 500;
+        var fetchingJoin = bo.startRequest("POST", "/join/" + UNKNOWN_ROOM, "{}");
+        amal.get(path).assertBody("{'joins':[]}");
+        var waitingJoin = amal.startRequest("POST", "/join/" + UNKNOWN_ROOM, "{}");
+
+        String prefix = "{'joins':[{'address':'%1$s','room_id':'%1$s'".formatted(UNKNOWN_ROOM);
+        bo.get(path).assertBody(prefix + ",'event_count':0,'pending_event_count':500}]}");
+        amal.get(path).assertBody(prefix + "}]}");
+
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.completeExceptionally(
+                new RemoteFailureException(RemoteFailureException.Reason.FORBIDDEN, "refused")));
+        fetchingJoin.join().assertError(403, "M_FORBIDDEN");
+        waitingJoin.join().assertError(403, "M_FORBIDDEN");
+        bo.get(path).assertBody("{'joins':[]}");
+    }
+
+    @Test
     void leaveDeclinesARemoteInviteWhileTheInviterIsUnreachable() {
         EventBody invite = new EventBody("@cai:c.test", EventTypes.MEMBER, bo.id, new byte[0]);
         server.gateway.addInvite(bo.id, RoomId.parse(UNKNOWN_ROOM), EventId.ZERO, invite);

@@ -32,6 +32,14 @@ public final class MembershipEndpoints {
     }
 
     public void addRoutes(SessionRouter routes) {
+        routes.getRouter()
+                .addRoute(
+                        "GET",
+                        "/_weft/client/v1/joins",
+                        request -> Response.fromJson(Map.of(
+                                "joins",
+                                memberships.pendingJoins.describeJoins(
+                                        routes.authenticateRequest(request).userId()))));
         routes.addAsyncWriteRoute("POST", "/join/{roomId}", this::joinByIdOrAlias);
         routes.addAsyncWriteRoute(
                 "POST",
@@ -104,9 +112,11 @@ public final class MembershipEndpoints {
                 .distinct()
                 .limit(MAX_CANDIDATE_SERVERS)
                 .toList();
-        return memberships
-                .joinRoom(roomId, session.userId(), candidateServers, parseReason(request))
-                .thenApply(_ -> Response.fromJson(JsonFields.createObject().put("room_id", roomId.toString())));
+        CompletableFuture<Void> outcome =
+                memberships.joinRoom(roomId, session.userId(), candidateServers, parseReason(request));
+        memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);
+        return outcome.thenApply(
+                _ -> Response.fromJson(JsonFields.createObject().put("room_id", roomId.toString())));
     }
 
     private static @Nullable String parseReason(Request request) {

@@ -22,6 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Changes of membership, and the rooms that users have forgotten. */
 public final class Memberships {
+    final PendingJoins pendingJoins;
+
     private final ServerContext context;
     private final RoomAccess rooms;
     private final Accounts accounts;
@@ -34,6 +36,7 @@ public final class Memberships {
         this.rooms = rooms;
         this.accounts = accounts;
         this.profiles = profiles;
+        pendingJoins = new PendingJoins(context);
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         declinedInvites = new DeclinedInvites(context, rooms);
         context.gateway().setAccountPredicate(accounts::isActive);
