@@ -79,6 +79,11 @@ public final class Compression {
         return block;
     }
 
+    public static void skipBlock(ByteReader input) {
+        int header = input.readVarint();
+        input.skip(header % 2 == 0 ? header / 2 : input.readVarint());
+    }
+
     /**
      * Frees {@code context} once {@code owner} is unreachable. A context holds megabytes of native memory and has no
      * finalizer, and each reload of a server ends a thread that has some.

@@ -74,7 +74,9 @@ public final class HashedPack {
             previousReferences[index] = entry.sequence() > 1 ? entry.references()[0] : -1;
         }
         weight = totalWeight;
-        cost = (long) weight / WEIGHT_PER_COST + externalCount / 8;
+        cost = (long) weight / WEIGHT_PER_COST
+                + externalCount / 8
+                + (pack.textBlock() == null ? 0 : pack.textBlock().decodingCost());
     }
 
     /**

@@ -83,10 +83,12 @@ public record Pack(
     /**
      * The {@link Compression} block that ends an encoded pack. Each entry's text offset refers to its decompressed form.
      *
+     * @param packBytes the pack in its ordinary form, however it arrived
      * @param offset where the block starts in {@code packBytes}
      * @param textBytes the length of the decompressed form
+     * @param decodingCost about the microseconds that it took to bring the pack into that form
      */
-    public record TextBlock(byte[] packBytes, int offset, int textBytes) {
+    public record TextBlock(byte[] packBytes, int offset, int textBytes, int decodingCost) {
         int getEncodedLength() {
             return packBytes.length - offset;
         }

@@ -49,6 +49,8 @@ public final class PackImport {
 
     private final int[] parentFrontiers = new int[Event.MAX_PARENTS + 1];
 
+    private final byte @Nullable [] ordinaryBytes;
+
     /** Null once the pack is verified, unless the room will store the block. */
     private Pack.@Nullable TextBlock textBlock;
 
@@ -71,6 +73,7 @@ public final class PackImport {
         certificates = new PackCertificates(room.getChains(), pack.certificates(), trustRoot);
         verifier = new PackVerifier(room, events, certificates);
         textBlock = pack.textBlock();
+        ordinaryBytes = textBlock == null ? null : textBlock.packBytes();
         rows = new ArrayList<>(events.entries.length);
         frontiersAfter = new int[events.ids.length];
         Arrays.fill(frontiersAfter, UNKNOWN_FRONTIER);
@@ -173,6 +176,11 @@ public final class PackImport {
 
     public int getNewCount() {
         return events.newCount;
+    }
+
+    /** Returns the encoded pack in the form that is stored and relayed. The pack must have been decoded. */
+    public byte[] getOrdinaryBytes() {
+        return requireNonNull(ordinaryBytes);
     }
 
     /** Returns the length of the end of the encoded pack that the commit stored, for {@link Room#getTextBlock}, or 0. */

@@ -107,7 +107,7 @@ class TextStoreTest {
         }
         ByteWriter encoded = new ByteWriter().writeInt(0);
         new Compression(1, 0).writeBlock(texts.getBuffer(), 0, texts.size(), encoded);
-        Pack.TextBlock block = new Pack.TextBlock(encoded.toByteArray(), Integer.BYTES, texts.size());
+        Pack.TextBlock block = new Pack.TextBlock(encoded.toByteArray(), Integer.BYTES, texts.size(), 0);
         return new Pack(pack.externalIds(), entries, pack.certificates(), block);
     }
 

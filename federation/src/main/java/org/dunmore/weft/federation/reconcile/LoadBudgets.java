@@ -15,6 +15,8 @@ final class LoadBudgets {
     /** Longer than a fetch lasts, so that fetches that expire together are not all repeated. */
     private static final long MAX_DEBT_MILLIS = 60_000;
 
+    final PackCompactor packCompactor = new PackCompactor();
+
     private final TokenBucket announcements = new TokenBucket(10, 30);
 
     /** A stream is overtaken when a fetch went around a relay that was only slow. One that withholds causes none. */

@@ -1,15 +1,19 @@
 package org.dunmore.weft.federation.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
@@ -25,8 +29,11 @@ final class OutboundStream implements Connection.StreamWorker {
     static final int MAX_TARGET_COUNT = 4096;
     static final int MIN_TARGET_COUNT = 256;
 
-    /** A pack should take about a second of a slow link, at the usual size of an event. */
-    private static final int TYPICAL_EVENT_BYTES = 50;
+    /** The time that a pack should take on a slow link. Longer packs compress better, but are stored later. */
+    private static final double PACK_SECONDS = 1.25;
+
+    /** Larger events do not lower the count of a pack, because {@link #MAX_MEAN_CONTENT_BYTES} ends it. */
+    private static final int MAX_TYPICAL_EVENT_BYTES = 64;
 
     /** Larger events end a pack early: the receiver's neighbors see no progress until the whole pack has arrived. */
     static final int MAX_MEAN_CONTENT_BYTES = 192;
@@ -37,14 +44,6 @@ final class OutboundStream implements Connection.StreamWorker {
     private static final int MAX_SKIPPED_ROWS = 512;
     private static final int BUILT_EVENT_COST = 2;
     private static final int CHUNK_COST = 30;
-
-    /** Smaller packs gain little. */
-    private static final int MIN_RECOMPRESSED_COUNT = MAX_TARGET_COUNT / 2;
-
-    private static final int RECOMPRESSED_BYTES_PER_COST = 16;
-
-    /** At this many bytes a second, recompression takes an eighth of a core, and the CPU limits a heal before the link. */
-    private static final int MAX_RECOMPRESSED_RATE = 2_000_000;
 
     private final RoomReplica replica;
     private final Room room;
@@ -70,6 +69,9 @@ final class OutboundStream implements Connection.StreamWorker {
     private int cursor;
     private int targetCount;
     private byte @Nullable [] pendingPack;
+    /** Whether a worker is encoding the next {@link #pendingPack}. */
+    private boolean compacting;
+
     private int pendingOffset;
     private int pendingBacklogCount;
     private boolean caughtUp;
@@ -135,6 +137,7 @@ final class OutboundStream implements Connection.StreamWorker {
     @Override
     public boolean hasWork() {
         return !closed
+                && !compacting
                 && replica.getNow() >= startMillis
                 && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
                 && replica.getRights().isCurrentFor(connection.getPeer().getName());
@@ -162,7 +165,7 @@ final class OutboundStream implements Connection.StreamWorker {
         if (pendingPack != null) {
             cost += sendChunk(pendingPack);
         }
-        if (pendingPack == null && cursor >= getLimit() && isStatusDue()) {
+        if (pendingPack == null && !compacting && cursor >= getLimit() && isStatusDue()) {
             caughtUp = true;
             closed = !request.follow();
             connection.sendMessage(
@@ -267,19 +270,38 @@ final class OutboundStream implements Connection.StreamWorker {
         if (pendingPack != null && isLive()) {
             pendingPack = LivePackCodec.shortenPack(pendingPack, room);
         }
-        if (pendingPack != null) {
-            if (eventCount >= MIN_RECOMPRESSED_COUNT && isLimitedByLink()) {
-                cost += pendingPack.length / RECOMPRESSED_BYTES_PER_COST;
-                pendingPack = PackCodec.recompress(pendingPack);
-            }
-            startPack(pendingPack, held, limit);
-            link.servingGuard.recordPack(eventCount, pendingPack.length - pendingOffset, replica.getNow());
-        }
-        return cost;
+        return pendingPack == null ? cost : cost + encodeForLink(pendingPack, limit);
     }
 
-    private boolean isLimitedByLink() {
-        return !connection.getPeer().hasShortRoundTrip() && connection.getWriteRate() < MAX_RECOMPRESSED_RATE;
+    /** Starts to send {@code pack}, after a worker has shortened it if the link is slow. Returns the cost. */
+    private long encodeForLink(byte[] pack, int limit) {
+        Coding coding = connection.getPeer().hasShortRoundTrip()
+                ? Coding.STORED
+                : replica.getLoadBudgets()
+                        .packCompactor
+                        .selectCoding(
+                                pack,
+                                connection.getWriteRate(),
+                                creditBytes > request.creditBytes() / 2,
+                                replica.getNow());
+        if (coding == Coding.STORED) {
+            startPack(pack, limit);
+            return 0;
+        }
+        pendingPack = null;
+        compacting = true;
+        // Keeps the connection's other streams from loading large packs meanwhile.
+        connection.tryStartChunking(this);
+        ResumePoint point = resumePoint;
+        AtomicReference<byte[]> result = new AtomicReference<>(pack);
+        replica.getScheduler().emitEffect(new Effect.Compute(() -> result.set(coding.encodePack(pack, point)), () -> {
+            compacting = false;
+            if (!closed) {
+                startPack(requireNonNull(result.get()), limit);
+                scheduleWork();
+            }
+        }));
+        return coding.getCost(pack);
     }
 
     private boolean canReuse(EncodedPack pack, EventSet held, int limit) {
@@ -317,18 +339,18 @@ final class OutboundStream implements Connection.StreamWorker {
         return result.events().size();
     }
 
-    private void startPack(byte[] bytes, EventSet held, int limit) {
+    private void startPack(byte[] bytes, int limit) {
+        int eventCount = PackCodec.readEventCount(bytes);
         creditBytes -= bytes.length;
-        pendingOffset = 0;
-        if (resumePoint != null
-                && resumePoint.length() < bytes.length
-                && Arrays.equals(Sha256.hash(bytes, 0, resumePoint.length()), resumePoint.digest())) {
-            pendingOffset = resumePoint.length();
-        }
+        pendingPack = bytes;
+        pendingOffset = resumePoint != null && resumePoint.isPrefixOf(bytes) ? resumePoint.length() : 0;
         resumePoint = null;
-        pendingBacklogCount = cursor < limit && mayRead ? held.countMissing() : 0;
-        int maxCount =
-                connection.getPeer().isShared() ? connection.getWriteRate() / TYPICAL_EVENT_BYTES : MAX_TARGET_COUNT;
+        pendingBacklogCount = cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0;
+        link.servingGuard.recordPack(eventCount, bytes.length - pendingOffset, replica.getNow());
+        double eventBytes = Math.min((double) bytes.length / eventCount, MAX_TYPICAL_EVENT_BYTES);
+        int maxCount = connection.getPeer().isShared()
+                ? (int) (PACK_SECONDS * connection.getWriteRate() / eventBytes)
+                : MAX_TARGET_COUNT;
         targetCount = Math.clamp(Math.min(4 * targetCount, maxCount), MIN_TARGET_COUNT, MAX_TARGET_COUNT);
     }
 

@@ -113,8 +113,9 @@ final class RoomImporter {
             replica.getSendLimit().extendUnsyncedRange(range.getStartPosition());
         } else if (packImport.getNewCount() == PackCodec.readEventCount(bytes)
                 && !LivePackCodec.isLivePack(bytes)
-                && bytes.length <= packImport.getWeight()) {
-            replica.getPacks().addReceivedPack(bytes, range, packImport.getStoredSuffixLength());
+                && packImport.getOrdinaryBytes().length <= packImport.getWeight()) {
+            replica.getPacks()
+                    .addReceivedPack(packImport.getOrdinaryBytes(), range, packImport.getStoredSuffixLength());
         }
     }
 

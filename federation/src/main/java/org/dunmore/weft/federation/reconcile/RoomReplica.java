@@ -185,6 +185,10 @@ public final class RoomReplica {
         return scheduler.getNow();
     }
 
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
     LoadBudgets getLoadBudgets() {
         return replicator.getLoadBudgets();
     }

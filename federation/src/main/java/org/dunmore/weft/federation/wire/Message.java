@@ -1,6 +1,8 @@
 package org.dunmore.weft.federation.wire;
 
+import java.util.Arrays;
 import java.util.List;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -124,7 +126,11 @@ public sealed interface Message {
     record Credit(RoomId roomId, int streamId, int byteCount) implements RoomMessage {}
 
     /** The first {@code length} bytes of a pack of {@code eventCount} events that the subscriber already has. */
-    record ResumePoint(int eventCount, int length, byte[] digest) {}
+    record ResumePoint(int eventCount, int length, byte[] digest) {
+        public boolean isPrefixOf(byte[] pack) {
+            return length < pack.length && Arrays.equals(Sha256.hash(pack, 0, length), digest);
+        }
+    }
 
     record Unsubscribe(RoomId roomId) implements RoomMessage {}
 

@@ -38,8 +38,11 @@ public final class PackCodec {
     /** The limit on an encoded pack, and on the sum of its uncompressed columns. */
     public static final int MAX_BYTES = Pack.MAX_WEIGHT + MAX_ERASURE_BYTES + 1024;
 
-    private static final Compression COMPRESSION = new Compression(3, 192);
-    private static final Compression DENSE_COMPRESSION = new Compression(7, 192);
+    static final Compression COMPRESSION = new Compression(3, 192);
+    private static final Compression RECOMPRESSION = new Compression(7, 192);
+
+    /** The text that bzip2 decodes and zstd encodes again in about a microsecond. */
+    private static final int EXPANDED_BYTES_PER_COST = 8;
 
     // Bits of an entry's flags. The content form is in the two lowest bits.
     private static final int FORM_MASK = 3;
@@ -57,7 +60,7 @@ public final class PackCodec {
     private static final int AUTHORS = 3;
     private static final int TIMESTAMPS = 4;
     private static final int LINKS = 5;
-    private static final int LENGTHS = 6;
+    static final int LENGTHS = 6;
     private static final int CONTENTS = 7;
     private static final int COLUMN_COUNT = 8;
 
@@ -67,9 +70,10 @@ public final class PackCodec {
         return new Encoder(pack).encodePack();
     }
 
-    /** Throws {@link MalformedDataException} unless {@code bytes} is a pack within the limits. */
+    /** Throws {@link MalformedDataException} unless {@code bytes} is an ordinary or dense pack within the limits. */
     public static Pack decode(byte[] bytes) {
-        return new Decoder(bytes).decodePack();
+        boolean dense = DensePacks.isDense(bytes);
+        return new Decoder(dense ? DensePacks.expandPack(bytes) : bytes, dense).decodePack();
     }
 
     /**
@@ -84,7 +88,7 @@ public final class PackCodec {
             byte[] block = Compression.readBlock(input, MAX_BYTES);
             int formerLength = input.getOffset() - blockOffset;
             ByteWriter dense = new ByteWriter();
-            DENSE_COMPRESSION.writeBlock(block, 0, block.length, dense);
+            RECOMPRESSION.writeBlock(block, 0, block.length, dense);
             // In random text the higher level finds more matches that cost more than they save.
             if (dense.size() < formerLength) {
                 output.writeBytes(dense.getBuffer(), 0, dense.size());
@@ -97,7 +101,11 @@ public final class PackCodec {
 
     /** Returns the event count from the first bytes of an encoded pack. */
     public static int readEventCount(byte[] prefix) {
-        return new ByteReader(prefix).readVarint(Pack.MAX_EVENTS, "event count");
+        return readEventCount(new ByteReader(prefix, DensePacks.isDense(prefix) ? 1 : 0, prefix.length));
+    }
+
+    static int readEventCount(ByteReader input) {
+        return input.readVarint(Pack.MAX_EVENTS, "event count");
     }
 
     /** An origin in a pack, with its latest entry, which is the default {@code previous} of its next one. */
@@ -250,9 +258,9 @@ public final class PackCodec {
         private final List<byte[]> proofCertificates = new ArrayList<>();
         private long lastTimestamp;
 
-        Decoder(byte[] bytes) {
+        Decoder(byte[] bytes, boolean expanded) {
             ByteReader input = new ByteReader(bytes);
-            eventCount = input.readVarint(Pack.MAX_EVENTS, "event count");
+            eventCount = readEventCount(input);
             if (eventCount == 0) {
                 throw new MalformedDataException("pack has no events");
             }
@@ -264,7 +272,9 @@ public final class PackCodec {
                 remainingBytes -= columns[column].getRemaining();
             }
             input.requireEnd();
-            textBlock = new Pack.TextBlock(bytes, blockOffset, columns[CONTENTS].getRemaining());
+            int textBytes = columns[CONTENTS].getRemaining();
+            textBlock = new Pack.TextBlock(
+                    bytes, blockOffset, textBytes, expanded ? textBytes / EXPANDED_BYTES_PER_COST : 0);
         }
 
         Pack decodePack() {

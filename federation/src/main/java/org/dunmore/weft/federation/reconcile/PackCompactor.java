@@ -1,0 +1,63 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.wire.DensePacks;
+import org.dunmore.weft.federation.wire.Message.ResumePoint;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses how much CPU a server spends to shorten a pack for a slow link. See journal/slow-links.md. */
+final class PackCompactor {
+    /** Smaller packs gain little. */
+    private static final int MIN_EVENT_COUNT = OutboundStream.MIN_TARGET_COUNT;
+
+    /** At this many bytes a second, dense packs take a quarter of the sender's core and a fifth of the receiver's. */
+    private static final int MAX_DENSE_RATE = 500_000;
+
+    /** At this many bytes a second, recompression takes an eighth of a core, and the CPU limits a heal before the link. */
+    private static final int MAX_RECOMPRESSED_RATE = 2_000_000;
+
+    /** Limits dense packs for all peers together to a quarter of a core. */
+    private final TokenBucket denseBudget = new TokenBucket(250_000, 500_000);
+
+    /** The forms of a pack on a link. Each is computed from the one before it. */
+    enum Coding {
+        STORED(0),
+        RECOMPRESSED(64),
+        DENSE(512);
+
+        private final int costPerKibibyte;
+
+        Coding(int costPerKibibyte) {
+            this.costPerKibibyte = costPerKibibyte;
+        }
+
+        /** Returns the cost of {@link #encodePack} in about microseconds. */
+        long getCost(byte[] pack) {
+            return (long) pack.length * costPerKibibyte / 1024;
+        }
+
+        /** Returns this form of {@code pack}, or an earlier one of which the peer has the start. Thread-safe. */
+        byte[] encodePack(byte[] pack, @Nullable ResumePoint resumePoint) {
+            if (this == STORED || (resumePoint != null && resumePoint.isPrefixOf(pack))) {
+                return pack;
+            }
+            byte[] recompressed = PackCodec.recompress(pack);
+            return this == RECOMPRESSED || (resumePoint != null && resumePoint.isPrefixOf(recompressed))
+                    ? recompressed
+                    : DensePacks.compactPack(recompressed);
+        }
+    }
+
+    /** {@code receiverKeepsUp} is false if the receiver's import is slower than the link. */
+    Coding selectCoding(byte[] pack, int bytesPerSecond, boolean receiverKeepsUp, long now) {
+        if (PackCodec.readEventCount(pack) < MIN_EVENT_COUNT || bytesPerSecond >= MAX_RECOMPRESSED_RATE) {
+            return Coding.STORED;
+        }
+        if (bytesPerSecond >= MAX_DENSE_RATE || !receiverKeepsUp || denseBudget.getAvailableMillis(now) > now) {
+            return Coding.RECOMPRESSED;
+        }
+        denseBudget.spendTokens(now, (double) Coding.DENSE.getCost(pack));
+        return Coding.DENSE;
+    }
+}
