@@ -29,4 +29,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../packaging</directory>
+        <includes>
+          <include>initial-window.sh</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -18,7 +18,7 @@ install -d -o weft -g weft -m 0700 /var/lib/weft
 rm -rf /opt/weft
 mv /opt/weft.new /opt/weft
 ln -sf /opt/weft/weft /usr/local/bin/weft
-install -m 0644 /opt/weft/weft.service /etc/systemd/system/weft.service
+install -m 0644 /opt/weft/{weft,weft-window}.service /etc/systemd/system
 systemctl daemon-reload
 systemctl try-restart weft
 echo "Installed in /opt/weft. To set up a server, follow /opt/weft/docs/operations.md."

@@ -25,6 +25,7 @@ import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.storage.StorageException;
 import org.dunmore.weft.server.transport.EmbeddedTlsSession;
 import org.dunmore.weft.server.transport.FederationTls;
+import org.dunmore.weft.server.transport.LinkRates;
 import org.dunmore.weft.server.transport.LoadSampler;
 import org.dunmore.weft.server.transport.PollInterval;
 import org.dunmore.weft.server.transport.PollingGateway;
@@ -156,7 +157,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                                 (client, _, listener) -> new EmbeddedTlsSession(tls, client, listener)),
                 eventLoop,
                 tls,
-                config.federation().listen().getAddress(),
+                federation.listen().getAddress(),
+                new LinkRates(federation.uplinkMegabits(), federation.downlinkMegabits()),
                 committer,
                 committer::abortCommits);
         driver = newDriver;
@@ -205,7 +207,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         InetSocketAddress boundFederation = awaitBinding(
                 "federation.listen",
                 federation,
-                Sockets.openListener(eventLoop, federation, components.driver()::acceptChannel));
+                Sockets.openFederationListener(eventLoop, federation, components.driver()));
         InetSocketAddress boundAdmin =
                 awaitBinding("admin.listen", admin, components.adminServer().bindListener(admin, null));
         InetSocketAddress boundClient = awaitBinding(

@@ -132,6 +132,9 @@ public final class Cluster implements AutoCloseable {
                 .redirectOutput(directory.resolve("reaper.log").toFile())
                 .start();
         network.configureNetwork();
+        if (state.spec.appliesInitialWindow()) {
+            network.applyInitialWindow();
+        }
         files.createFiles();
         Set<Integer> seedsFirst = new LinkedHashSet<>(state.spec.listSeedServers());
         seedsFirst.addAll(state.spec.listLocalIndexes());

@@ -36,6 +36,12 @@ public final class ClusterSpec {
     /** Must be empty in a multi-host run, where the network between the hosts provides the link conditions. */
     public List<Link> links = List.of();
 
+    /** Whether connections over {@link #links} get the initial window that the installer sets up. */
+    public boolean useInstallerWindow = true;
+
+    /** Whether each server's configuration states the rates of its site's fastest link. */
+    public boolean stateLinkRates;
+
     /** The offset of the wall clock, by server index. */
     public Map<Integer, Long> clockSkewSeconds = Map.of();
 
@@ -97,6 +103,10 @@ public final class ClusterSpec {
         if (!condition) {
             throw new IllegalArgumentException("cluster has " + format.formatted(values));
         }
+    }
+
+    public boolean appliesInitialWindow() {
+        return useInstallerWindow && !links.isEmpty();
     }
 
     /** Returns the servers that an operator would name as seeds: a few honest, unmetered ones with addresses, far apart. */

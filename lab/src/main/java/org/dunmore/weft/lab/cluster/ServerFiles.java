@@ -8,9 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalDouble;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.lab.network.Link;
 import org.dunmore.weft.lab.network.Network;
 import org.dunmore.weft.lab.network.ServerAddresses;
 import org.dunmore.weft.server.config.PemFiles;
@@ -116,6 +120,12 @@ final class ServerFiles {
             if (spec.labelSites && indexes.contains(index)) {
                 federation.put("site", site);
             }
+            if (spec.stateLinkRates && indexes.contains(index)) {
+                findHighestRate(link -> link.firstSite().equals(site))
+                        .ifPresent(rate -> federation.put("uplink_mbit_s", rate));
+                findHighestRate(link -> link.secondSite().equals(site))
+                        .ifPresent(rate -> federation.put("downlink_mbit_s", rate));
+            }
         });
         config.putObject("client")
                 .put("listen", addresses.client())
@@ -123,6 +133,14 @@ final class ServerFiles {
                 .put("rate_limit", false);
         config.putObject("admin").put("listen", addresses.admin()).put("token_file", "admin.token");
         return config;
+    }
+
+    private OptionalDouble findHighestRate(Predicate<Link> directionFilter) {
+        return spec.links.stream()
+                .flatMap(link -> Stream.of(link, link.reverse()))
+                .filter(directionFilter)
+                .mapToDouble(Link::megabitsPerSecond)
+                .max();
     }
 
     private byte[] deriveSecret(String purpose) {

@@ -6,6 +6,7 @@ import static org.dunmore.weft.lab.network.Commands.concatenateArguments;
 import static org.dunmore.weft.lab.network.Commands.runCommand;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,14 +123,15 @@ public final class NamespaceNetwork implements Network {
         StringBuilder script = new StringBuilder("""
                 tuntap add %1$s mode tun
                 link set %1$s mtu %2$d txqueuelen 20000 up
-                route add default dev %1$s table 1
+                route add 127.0.0.0/8 dev %1$s
                 rule add preference 2 lookup local
+                rule add preference 3 nop
                 rule delete preference 0
                 """.formatted(LinkEmulator.DEVICE, LinkQueue.MTU));
         List<String> arguments = new ArrayList<>(List.of(Long.toString(lossSeed)));
         for (Link link : links) {
             for (Link direction : List.of(link, link.reverse())) {
-                script.append("rule add preference 1 iif lo from 127.%d.0.0/16 to 127.%d.0.0/16 lookup 1\n"
+                script.append("rule add preference 1 iif lo from 127.%d.0.0/16 to 127.%d.0.0/16 goto 3\n"
                         .formatted(getSiteOctet(direction.firstSite()), getSiteOctet(direction.secondSite())));
                 arguments.add(formatDirection(direction));
             }
@@ -151,6 +153,17 @@ public final class NamespaceNetwork implements Network {
         String firstLine = emulator.inputReader(UTF_8).readLine();
         if (!LinkEmulator.READY_LINE.equals(firstLine)) {
             throw new IOException("link emulator failed to start: " + firstLine);
+        }
+    }
+
+    @Override
+    public void applyInitialWindow() throws IOException {
+        try (InputStream script = requireNonNull(getClass().getResourceAsStream("/initial-window.sh"))) {
+            runCommand(
+                    concatenateArguments(
+                            getEnterCommand(),
+                            List.of("bash", "-s", "apply", "root", Integer.toString(FEDERATION_PORT))),
+                    new String(script.readAllBytes(), UTF_8));
         }
     }
 

@@ -54,4 +54,9 @@ public interface Network {
 
     /** Removes everything that creating this network added to the host. */
     void destroyNetwork() throws IOException;
+
+    /** Runs the installer's {@code initial-window.sh} on the routes of the emulated links. */
+    default void applyInitialWindow() throws IOException {
+        throw new UnsupportedOperationException("this network emulates no links");
+    }
 }

@@ -49,6 +49,17 @@ final class RunCommand implements Callable<Integer> {
     private boolean pinCores;
 
     @Option(
+            names = "--no-installer-window",
+            description =
+                    "Leave Linux's initial TCP window on the links, as on a machine without the installer's service.")
+    private boolean omitInstallerWindow;
+
+    @Option(
+            names = "--state-link-rates",
+            description = "State the rates of each site's fastest link in its servers' configuration.")
+    private boolean stateLinkRates;
+
+    @Option(
             names = "--jvm-option",
             paramLabel = "OPTION",
             description = "An option for each server's JVM, such as a profiler.")
@@ -144,6 +155,8 @@ final class RunCommand implements Callable<Integer> {
         spec.links = externalLinks ? List.of() : spec.links;
         spec.hostIndex = Math.max(0, hostIndex);
         spec.pinToOneCore = pinCores;
+        spec.useInstallerWindow = !omitInstallerWindow;
+        spec.stateLinkRates = stateLinkRates;
         spec.jvmOptions = jvmOptions;
         return scenario;
     }

@@ -91,6 +91,8 @@ final class RunReport {
                         "each syncs all its rooms; client_catch_up_seconds covers one observer on every honest server")
                 .put("method", context.cluster().describeMethod())
                 .put("congestion_control", context.cluster().readCongestionControl())
+                .put("installer_window", context.scenario().cluster().appliesInitialWindow())
+                .put("link_rates_stated", context.scenario().cluster().stateLinkRates)
                 .put("pinned_to_one_core", context.scenario().cluster().pinToOneCore)
                 .put("host_count", totals.size())
                 .put("host_0_cores", Runtime.getRuntime().availableProcessors())

@@ -1,6 +1,9 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -40,6 +43,9 @@ final class DoctorCommand implements Callable<Integer> {
     private static final int DIAL_TIMEOUT_MILLIS = 5000;
     private static final int MAX_LISTED_NAMES = 10;
 
+    /** The routing table of packaging/initial-window.sh. */
+    private static final String INITIAL_WINDOW_TABLE = "8448";
+
     @Spec
     CommandSpec spec;
 
@@ -60,6 +66,7 @@ final class DoctorCommand implements Callable<Integer> {
                         + setup.trustRoot().getKey());
         checkSecrets(config);
         checkListeners(config);
+        checkInitialWindow(config.federation().listen().getPort());
         try {
             ServerStatus status = ServerStatus.MAPPER.treeToValue(
                     JsonClient.forAdminApi(config).get("/status"), ServerStatus.class);
@@ -123,6 +130,21 @@ final class DoctorCommand implements Callable<Integer> {
                     "congestion",
                     "BBR is unavailable, so lossy links are slow; as root, run"
                             + " \"sysctl net.ipv4.tcp_congestion_control=bbr\"");
+        }
+    }
+
+    private void checkInitialWindow(int port) {
+        String advice = ", so transfers over a long round trip start slowly; see docs/slow-links.md";
+        try (InputStream rules = new ProcessBuilder("ip", "rule", "list", "table", INITIAL_WINDOW_TABLE)
+                .start()
+                .getInputStream()) {
+            if (new String(rules.readAllBytes(), UTF_8).contains(" sport " + port + " ")) {
+                printFinding(Level.OK, "window", "port " + port + " has a large initial TCP window");
+            } else {
+                printFinding(Level.WARNING, "window", "weft-window.service is not active for port " + port + advice);
+            }
+        } catch (IOException e) {
+            printFinding(Level.WARNING, "window", "the ip command of iproute2 is missing" + advice);
         }
     }
 

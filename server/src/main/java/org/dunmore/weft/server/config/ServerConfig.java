@@ -51,9 +51,17 @@ public record ServerConfig(
         return config;
     }
 
-    /** The {@code [federation]} table. */
+    /** The {@code [federation]} table. A rate that it does not state is infinite. */
     public record Federation(
-            InetSocketAddress listen, List<String> addresses, List<String> seeds, String site, boolean metered) {
+            InetSocketAddress listen,
+            List<String> addresses,
+            List<String> seeds,
+            String site,
+            boolean metered,
+            double uplinkMegabits,
+            double downlinkMegabits) {
+        public static final double MIN_MEGABITS = 0.008;
+        public static final double MAX_MEGABITS = 10_000;
         public static final String DEFAULT_LISTEN = "0.0.0.0:8448";
 
         private static Federation read(TomlTable table) {
@@ -70,7 +78,13 @@ public record ServerConfig(
                     addresses,
                     table.getAddresses("seeds"),
                     site,
-                    table.getBoolean("metered", false));
+                    table.getBoolean("metered", false),
+                    readRate(table, "uplink_mbit_s"),
+                    readRate(table, "downlink_mbit_s"));
+        }
+
+        private static double readRate(TomlTable table, String key) {
+            return table.getNumber(key, MIN_MEGABITS, MAX_MEGABITS, Double.POSITIVE_INFINITY);
         }
     }
 

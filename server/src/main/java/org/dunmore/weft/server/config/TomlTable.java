@@ -78,6 +78,15 @@ final class TomlTable {
                 : defaultValue;
     }
 
+    double getNumber(String key, double min, double max, double defaultValue) {
+        Predicate<JsonNode> isInRange =
+                value -> value.isNumber() && value.doubleValue(Double.NaN) >= min && value.doubleValue() <= max;
+        return hasSetting(key)
+                ? getValue(key, isInRange, "a number from " + min + " to " + max)
+                        .doubleValue()
+                : defaultValue;
+    }
+
     /** Returns the constant whose name, in lower case, is the setting's value. */
     <E extends Enum<E>> E getEnum(String key, E defaultValue) {
         Map<String, E> constants = new LinkedHashMap<>();

@@ -12,41 +12,43 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.security.cert.CertificateException;
+import java.util.OptionalDouble;
 import javax.net.ssl.SSLException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.jspecify.annotations.Nullable;
 
 /** One federation socket: plain TCP at first, then length-prefixed frames over TLS. */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
     private static final int LENGTH_BYTES = 3;
 
-    // The least bytes and time over which the write rate is measured.
-    private static final int RATE_SAMPLE_BYTES = 64 << 10;
-    private static final long RATE_SAMPLE_NANOS = 250_000_000;
-
     /** Far above what the protocol queues. It bounds TLS's own replies, such as key updates, to a peer that never reads. */
     static final int MAX_QUEUED_BYTES = 8 << 20;
 
     private final Channel channel;
     private final FederationTls tls;
+    private final LinkRates rates;
     private final Listener listener;
     private final boolean outbound;
+    private final ArrivalWatcher arrivals;
     private @Nullable SslHandler sslHandler;
     private long id;
-    private long sampleBytes;
-    private long sampleStartNanos = System.nanoTime();
-    private long bbrStartNanos = sampleStartNanos;
-    private boolean secured;
+    /** Null until TLS completes. */
+    private @Nullable Pacer pacer;
+
+    private boolean awaitsFirstFrame = true;
     private boolean closed;
     /** Whether the current read from the socket has completed a frame. */
     private boolean frameRead;
 
-    PeerConnection(Channel channel, FederationTls tls, boolean outbound, Listener listener) {
+    PeerConnection(Channel channel, FederationTls tls, LinkRates rates, boolean outbound, Listener listener) {
         this.channel = channel;
         this.tls = tls;
+        this.rates = rates;
         this.outbound = outbound;
         this.listener = listener;
+        arrivals = new ArrivalWatcher(channel, () -> listener.onPartialFrame(this));
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
         channel.pipeline().addLast(this);
     }
@@ -60,7 +62,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     boolean isSecured() {
-        return secured;
+        return pacer != null;
     }
 
     boolean isClosed() {
@@ -98,28 +100,17 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** Queues {@code frame} until the next flush of the channel. */
     void writeFrame(byte[] frame) {
         int frameBytes = frame.length;
-        channel.write(encodeFrame(channel, frame)).addListener(result -> {
-            if (result.isSuccess()) {
-                recordWritten(frameBytes);
-                listener.onWritten(this, frameBytes);
-            } else {
-                failConnection(result.cause());
-            }
-        });
-    }
-
-    private void recordWritten(int frameBytes) {
-        sampleBytes += frameBytes;
-        long elapsedNanos = sampleBytes < RATE_SAMPLE_BYTES ? 0 : System.nanoTime() - sampleStartNanos;
-        if (elapsedNanos >= RATE_SAMPLE_NANOS && channel.isOpen()) {
-            TcpOptions.limitUnsentBytes(channel, sampleBytes * 1e9 / elapsedNanos);
-            sampleStartNanos += elapsedNanos;
-            sampleBytes = 0;
-            if (sampleStartNanos - bbrStartNanos >= TcpOptions.BBR_RESTART_NANOS) {
-                bbrStartNanos = sampleStartNanos;
-                TcpOptions.restartBbr(channel, TcpOptions.getRoundTripMillis(channel));
-            }
-        }
+        Pacer activePacer = requireNonNull(pacer);
+        activePacer.scheduleWrite(
+                frameBytes,
+                () -> channel.write(encodeFrame(channel, frame)).addListener(result -> {
+                    if (result.isSuccess()) {
+                        activePacer.recordWritten(frameBytes);
+                        listener.onWritten(this, frameBytes);
+                    } else {
+                        failConnection(result.cause());
+                    }
+                }));
     }
 
     /** Resets the connection without a notification. */
@@ -147,21 +138,32 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = (ByteBuf) message;
         byte[] frame = ByteBufUtil.getBytes(buffer);
         buffer.release();
-        if (!secured) {
+        if (pacer == null) {
             failConnection(
                     new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address"));
         } else if (!closed) {
             frameRead = true;
-            listener.onFrame(this, frame);
+            if (frame.length >= PackChunk.MIN_BYTES) {
+                arrivals.recordLargeFrame();
+            }
+            OptionalDouble downlinkRate =
+                    awaitsFirstFrame ? LinkRates.decodeDownlinkRate(frame) : OptionalDouble.empty();
+            awaitsFirstFrame = false;
+            if (downlinkRate.isPresent()) {
+                pacer.setPeerDownlinkRate(downlinkRate.getAsDouble());
+            } else {
+                listener.onFrame(this, frame);
+            }
         }
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (secured && !closed && !frameRead) {
+        if (isSecured() && !closed && !frameRead) {
             listener.onPartialFrame(this);
         }
         frameRead = false;
+        arrivals.recordRead();
     }
 
     @Override
@@ -171,7 +173,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             if (handshake.isSuccess()) {
                 ServerCertificate peer = tls.getPeer(requireNonNull(sslHandler).engine());
                 int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
-                secured = true;
+                pacer = new Pacer(channel, rates.getUplinkRate());
+                if (rates.hasDownlink()) {
+                    var _ = channel.writeAndFlush(encodeFrame(channel, rates.encodeDownlinkFrame()));
+                }
                 listener.onSecured(this, peer, roundTripMillis);
             } else {
                 failConnection(handshake.cause());

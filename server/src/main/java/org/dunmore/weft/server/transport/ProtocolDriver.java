@@ -28,6 +28,7 @@ public final class ProtocolDriver {
     private final EventLoop eventLoop;
     private final FederationTls tls;
     private final InetAddress localAddress;
+    private final LinkRates rates;
     private final CommitGate commitGate;
     private final Consumer<RuntimeException> failureHandler;
     private final PollScheduler scheduler;
@@ -52,12 +53,14 @@ public final class ProtocolDriver {
             EventLoop eventLoop,
             FederationTls tls,
             InetAddress localAddress,
+            LinkRates rates,
             CommitGate commitGate,
             Consumer<RuntimeException> failureHandler) {
         this.protocol = protocol;
         this.eventLoop = eventLoop;
         this.tls = tls;
         this.localAddress = localAddress;
+        this.rates = rates;
         this.commitGate = commitGate;
         this.failureHandler = failureHandler;
         scheduler = new PollScheduler(eventLoop, this::pollProtocol);
@@ -71,7 +74,7 @@ public final class ProtocolDriver {
 
     public void acceptChannel(Channel channel) {
         TcpOptions.configureSocket(channel);
-        pendingHandshakes.addConnection(new PeerConnection(channel, tls, false, connectionListener));
+        pendingHandshakes.addConnection(new PeerConnection(channel, tls, rates, false, connectionListener));
     }
 
     public void setStorageAvailable(boolean available) {
@@ -184,7 +187,7 @@ public final class ProtocolDriver {
     }
 
     private void addDialedConnection(long id, Channel channel) {
-        PeerConnection connection = new PeerConnection(channel, tls, true, connectionListener);
+        PeerConnection connection = new PeerConnection(channel, tls, rates, true, connectionListener);
         connection.setId(id);
         connections.put(id, connection);
         protocol.onDialed(id, TcpOptions.getRoundTripMillis(channel));

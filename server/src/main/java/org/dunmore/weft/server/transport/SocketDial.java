@@ -32,7 +32,7 @@ final class SocketDial {
         for (InetSocketAddress remote : remoteAddresses) {
             try {
                 if (!result.isDone()) {
-                    connectSocket(new EpollSocketChannel(), remote);
+                    connectSocket(TcpOptions.openReceiveWindow(new EpollSocketChannel()), remote);
                 }
             } catch (ChannelException e) {
                 recordFailure(e);

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -44,18 +45,50 @@ public final class Sockets {
         var _ = first != null ? first.close() : channel.close();
     }
 
+    static long getNowMicros() {
+        return System.nanoTime() / 1000;
+    }
+
+    /** Runs {@code task} after {@code delayMicros}, unless {@code channel} has closed by then. */
+    static void scheduleWhileOpen(Channel channel, long delayMicros, Runnable task) {
+        Runnable guardedTask = () -> {
+            if (channel.isOpen()) {
+                task.run();
+            }
+        };
+        var _ = channel.eventLoop().schedule(guardedTask, delayMicros, TimeUnit.MICROSECONDS);
+    }
+
     /** Closes all channels of {@code eventLoop} and returns when its thread has ended. */
     public static void stopEventLoop(EventLoop eventLoop) {
         eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    /** Passes each federation connection accepted on {@code address} to {@code driver}. Returns the bound address. */
+    public static CompletableFuture<InetSocketAddress> openFederationListener(
+            EventLoop eventLoop, InetSocketAddress address, ProtocolDriver driver) {
+        return openListener(
+                eventLoop,
+                address,
+                () -> TcpOptions.openReceiveWindow(new EpollServerSocketChannel()),
+                driver::acceptChannel);
+    }
+
     /** Passes each channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
     public static CompletableFuture<InetSocketAddress> openListener(
             EventLoop eventLoop, InetSocketAddress address, Consumer<SocketChannel> initializer) {
+        return openListener(eventLoop, address, EpollServerSocketChannel::new, initializer);
+    }
+
+    private static CompletableFuture<InetSocketAddress> openListener(
+            EventLoop eventLoop,
+            InetSocketAddress address,
+            ChannelFactory<EpollServerSocketChannel> factory,
+            Consumer<SocketChannel> initializer) {
         CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
-                .channelFactory(EpollServerSocketChannel::new)
+                .channelFactory(factory)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,

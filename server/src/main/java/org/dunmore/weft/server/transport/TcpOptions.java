@@ -8,25 +8,33 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 
 /** The Linux socket options of federation connections. */
 public final class TcpOptions {
-    /** Ten seconds after its start, BBR sends almost nothing for two round trips in order to measure the delay again. */
-    static final long BBR_RESTART_NANOS = TimeUnit.SECONDS.toNanos(9);
-
-    /** Below this round trip, that pause is under 4% of a transfer. */
+    /** Below this round trip, BBR's pause to measure the delay is under 4% of a transfer. */
     private static final int MIN_RESTART_ROUND_TRIP_MILLIS = 200;
 
     private static final String BBR = "bbr";
-    private static final int IPPROTO_TCP = 6;
+    static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
     private static final int TCP_CA_NAME_MAX = 16;
     private static final RawUnixChannelOption CONGESTION_CONTROL =
             new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, TCP_CA_NAME_MAX);
+
+    private static final int SOL_SOCKET = 1;
+    private static final IntegerUnixChannelOption MAX_PACING_RATE =
+            new IntegerUnixChannelOption("SO_MAX_PACING_RATE", SOL_SOCKET, 47);
+    private static final IntegerUnixChannelOption RECEIVE_LOW_WATERMARK =
+            new IntegerUnixChannelOption("SO_RCVLOWAT", SOL_SOCKET, 18);
+    private static final IntegerUnixChannelOption WINDOW_CLAMP =
+            new IntegerUnixChannelOption("TCP_WINDOW_CLAMP", IPPROTO_TCP, 10);
+
+    /** Holds the initial window of packaging/initial-window.sh, and what follows it until a loss is repaired. */
+    private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
 
     /** What the kernel queues ahead of a live event: enough to keep the link full while the event loop imports a pack. */
     private static final double UNSENT_SECONDS = 0.2;
@@ -55,6 +63,22 @@ public final class TcpOptions {
         selectCongestionControl(channel, BBR);
     }
 
+    /**
+     * Enlarges the receive window of a socket that is not yet connected or listening. {@code SO_RCVBUF} would end its
+     * automatic growth. A low watermark enlarges the buffer without that, but sets a clamp, which is reset too.
+     */
+    static <C extends Channel> C openReceiveWindow(C channel) {
+        channel.config().setOption(RECEIVE_LOW_WATERMARK, INITIAL_RECEIVE_WINDOW_BYTES);
+        channel.config().setOption(RECEIVE_LOW_WATERMARK, 1);
+        channel.config().setOption(WINDOW_CLAMP, 0);
+        return channel;
+    }
+
+    static void limitPacingRate(Channel channel, double bytesPerSecond) {
+        channel.config()
+                .setOption(MAX_PACING_RATE, bytesPerSecond < Integer.MAX_VALUE ? (int) Math.ceil(bytesPerSecond) : -1);
+    }
+
     static void limitUnsentBytes(Channel channel, double bytesPerSecond) {
         long limit = Math.clamp((long) (bytesPerSecond * UNSENT_SECONDS), MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, limit);
@@ -68,13 +92,15 @@ public final class TcpOptions {
     /**
      * Starts BBR afresh with the present window if the round trip is long (journal/reconnection.md). Selecting the
      * algorithm in use would not reset it. The kernel permits Reno and its default algorithm to every process, unless
-     * {@code tcp_allowed_congestion_control} is set later.
+     * {@code tcp_allowed_congestion_control} is set later. Returns whether it did.
      */
-    static void restartBbr(Channel channel, int roundTripMillis) {
+    static boolean restartBbr(Channel channel, int roundTripMillis) {
         if (roundTripMillis >= MIN_RESTART_ROUND_TRIP_MILLIS && selectCongestionControl(channel, BBR)) {
             selectCongestionControl(channel, "reno");
             selectCongestionControl(channel, BBR);
+            return true;
         }
+        return false;
     }
 
     private static boolean selectCongestionControl(Channel channel, String algorithm) {

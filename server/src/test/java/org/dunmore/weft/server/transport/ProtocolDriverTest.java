@@ -199,6 +199,7 @@ class ProtocolDriverTest {
                                     }
                                 },
                                 null,
+                                LinkRates.UNKNOWN,
                                 false,
                                 null);
                         pending.addConnection(connection);

@@ -43,8 +43,9 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
         tls = new FederationTls(
                 new ServerIdentity(issuer.issueCertificate(name, key.getPublicKey(), 1), key), trustRoot);
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        driver = new ProtocolDriver(this, eventLoop, tls, loopback, this, cause -> inputs.add("failed " + cause));
-        address = Sockets.openListener(eventLoop, new InetSocketAddress(loopback, 0), driver::acceptChannel)
+        driver = new ProtocolDriver(
+                this, eventLoop, tls, loopback, LinkRates.UNKNOWN, this, cause -> inputs.add("failed " + cause));
+        address = Sockets.openFederationListener(eventLoop, new InetSocketAddress(loopback, 0), driver)
                 .join();
     }
 
