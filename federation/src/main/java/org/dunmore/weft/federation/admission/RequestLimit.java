@@ -3,7 +3,6 @@ package org.dunmore.weft.federation.admission;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.Link;
-import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
@@ -24,7 +23,7 @@ public final class RequestLimit {
     public boolean admitMessage(RoomMessage message, boolean longRoundTrip, long now) {
         int requestCount = switch (message) {
             case Subscribe _, HeadsRequest _, Link _, UnknownRoom _ -> 1;
-            case Offer _ when longRoundTrip -> 1;
+
             case Announce announce when longRoundTrip -> 1 + announce.tips().size() / TIPS_PER_REQUEST;
             default -> 0;
         };

@@ -144,7 +144,8 @@ public final class FetchScheduler {
         if (room.gapReported && mayBeLarge) {
             // A relay passes on only whole packs, and one pack can fill a slow link for long.
             turnMillis = Math.max(
-                    (peer.isShared() && peer.isPathSaturated() ? 2 : 1) * periodMillis, 2 * gapPackIntervalMillis);
+                    (peer.isShared() && peer.isPathSaturated() ? SATURATED_WAIT_FACTOR : 1) * periodMillis,
+                    2 * gapPackIntervalMillis);
         }
         long waitMillis = (long) (turn * turnMillis)
                 + room.relayDelayMillis
