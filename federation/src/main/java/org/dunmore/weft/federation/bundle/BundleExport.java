@@ -8,7 +8,6 @@ import java.util.SequencedMap;
 import java.util.stream.Gatherers;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -45,13 +44,7 @@ public final class BundleExport {
         serverName = recipient.name();
         cipher = BundleCipher.createForWriting(recipient.key());
         unexaminedRooms = new ArrayDeque<>(bundles.replicator.getReplicas());
-        ServerIdentity identity = bundles.context.identity();
-        records.add(new BundleRecord(
-                BundleRecord.WRITER,
-                new ByteWriter()
-                        .writeSizedBytes(identity.certificate().encoded())
-                        .writeBytes(identity.signingKey().sign(cipher.getSignedBytes()))
-                        .toByteArray()));
+        records.add(BundleRecord.createWriterRecord(bundles.context.identity(), cipher));
         bundles.directory.listRecords().stream()
                 .gather(Gatherers.windowFixed(DirectoryRecords.MAX_RECORDS))
                 .forEach(batch -> records.add(BundleRecord.fromMessage(new DirectoryRecords(batch))));

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.bundle;
 
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
@@ -12,6 +13,13 @@ record BundleRecord(int type, byte[] payload) {
     static final int RECEIPTS = 4;
     static final int PACK = 5;
     static final int END = 6;
+
+    static BundleRecord createWriterRecord(ServerIdentity writer, BundleCipher cipher) {
+        ByteWriter payload =
+                new ByteWriter().writeSizedBytes(writer.certificate().encoded());
+        payload.writeBytes(writer.signingKey().sign(cipher.getSignedBytes()));
+        return new BundleRecord(WRITER, payload.toByteArray());
+    }
 
     static BundleRecord fromMessage(Message message) {
         return new BundleRecord(MESSAGE, MessageCodec.encode(message));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.graph.Room;
@@ -54,8 +55,12 @@ public final class MessageScan {
         Room room = rooms.element();
         endPosition = Math.min(endPosition, room.getLength());
         while (endPosition > 0) {
-            examineEvent(room, room.getEvent(--endPosition), visibility);
-            if (endPosition % ROWS_PER_CLOCK_READ == 0 && System.nanoTime() - deadlineNanos > 0) {
+            StoredEvent event = room.getEvent(--endPosition);
+            boolean candidate = isCandidate(event);
+            if (candidate && matchesBody(event.getBody()) && visibility.test(endPosition)) {
+                addMatch(new SearchHit(event.getTimestamp(), room.getNumber(), endPosition));
+            }
+            if ((candidate || endPosition % ROWS_PER_CLOCK_READ == 0) && System.nanoTime() - deadlineNanos > 0) {
                 return;
             }
         }
@@ -72,14 +77,16 @@ public final class MessageScan {
         return Math.min(matchCount, MAX_COUNTED_MATCHES);
     }
 
-    private void examineEvent(Room room, StoredEvent event, IntPredicate visibility) {
-        if ((matchCount >= MAX_COUNTED_MATCHES && !mayBeOnPage(event.getTimestamp()))
-                || !matchesBody(event.getPackedBody())
-                || !visibility.test(event.getPosition())) {
-            return;
+    private boolean isCandidate(StoredEvent event) {
+        if (matchCount >= MAX_COUNTED_MATCHES && !mayBeOnPage(event.getTimestamp())) {
+            return false;
         }
+        PackedBody body = event.getPackedBody();
+        return terms.mayMatchJson(body.buffer(), body.textOffset(), body.textLength());
+    }
+
+    private void addMatch(SearchHit hit) {
         matchCount++;
-        SearchHit hit = new SearchHit(event.getTimestamp(), room.getNumber(), event.getPosition());
         if (upperBound == null || hit.compareTo(upperBound) < 0) {
             hits.add(hit);
             if (hits.size() > limit + 1) {
@@ -93,14 +100,10 @@ public final class MessageScan {
                 && (hits.size() <= limit || timestamp >= hits.element().timestamp());
     }
 
-    private boolean matchesBody(PackedBody body) {
-        if (!terms.mayMatchJson(body.buffer(), body.textOffset(), body.textLength())) {
-            return false;
-        }
+    private boolean matchesBody(EventBody body) {
         String property = PROPERTIES_BY_TYPE.get(body.type());
         return property != null
                 && properties.contains(property)
-                && terms.matchesText(
-                        Contents.parseContent(body.toBody()).path(property).stringValue(""));
+                && terms.matchesText(Contents.parseContent(body).path(property).stringValue(""));
     }
 }

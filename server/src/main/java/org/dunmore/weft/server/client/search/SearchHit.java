@@ -7,7 +7,7 @@ import org.dunmore.weft.server.http.MatrixException;
 
 /** A matching event. The natural order is by timestamp, and the string form is the token of the next older results. */
 public record SearchHit(long timestamp, int roomNumber, int position) implements Comparable<SearchHit> {
-    private static final Pattern TOKEN = Pattern.compile("(\\d{1,19})_(\\d{1,10})_(\\d{1,10})");
+    private static final Pattern TOKEN = Pattern.compile("(-?\\d{1,19})_(\\d{1,10})_(\\d{1,10})");
     private static final Comparator<SearchHit> ORDER = Comparator.comparingLong(SearchHit::timestamp)
             .thenComparingInt(SearchHit::roomNumber)
             .thenComparingInt(SearchHit::position);

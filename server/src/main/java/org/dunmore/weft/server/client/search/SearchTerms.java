@@ -12,7 +12,9 @@ import org.dunmore.weft.server.http.MatrixException;
  * because Chinese has no spaces and Arabic and Amharic attach articles and prepositions.
  */
 public final class SearchTerms {
-    private static final int MAX_BYTES = 1024;
+    /** Bounds the comparison with one text, which can take the product of the two lengths. */
+    private static final int MAX_BYTES = 256;
+
     private static final int MAX_WORDS = 16;
 
     private final List<String> words;
