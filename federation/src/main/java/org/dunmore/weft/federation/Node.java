@@ -392,6 +392,11 @@ public final class Node implements Protocol, RoomGateway {
         }
 
         @Override
+        public long getLastAppendMillis() {
+            return replicator.getLastAppendMillis();
+        }
+
+        @Override
         public boolean onStreamMessage(Connection connection, Message message) {
             return message instanceof Message.Relay relay
                     ? relays.routeCircuitMessage(connection, relay.body())

@@ -4,7 +4,7 @@ import java.util.Collection;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
@@ -23,7 +23,7 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
 
     @Override
     public void requestConnection(Peer peer, boolean urgent) {
-        peers.getDialer().renewDemand(peer, urgent ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+        peers.getPlanner().requestConnection(peer, urgent ? DialPriority.REQUIRED : DialPriority.LAZY);
     }
 
     @Override

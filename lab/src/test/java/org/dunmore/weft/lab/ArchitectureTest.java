@@ -2,6 +2,7 @@ package org.dunmore.weft.lab;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -9,8 +10,13 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.SendBatch;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -74,6 +80,31 @@ class ArchitectureTest {
                         (JavaAccess<?> access) -> CLOCK_AND_THREAD_METHODS
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
+                .check(CLASSES);
+    }
+
+    /** A connection, its peer and its batch refer to each other. Nested classes count as part of their top-level class. */
+    @Test
+    void peerClassesFormNoOtherCycle() {
+        String packageName = PREFIX + "federation.peer";
+        slices().assignedFrom(new SliceAssignment() {
+                    @Override
+                    public SliceIdentifier getIdentifierOf(JavaClass type) {
+                        return type.getPackageName().equals(packageName)
+                                ? SliceIdentifier.of(
+                                        type.getBaseComponentType().getName().replaceFirst("\\$.*", ""))
+                                : SliceIdentifier.ignore();
+                    }
+
+                    @Override
+                    public String getDescription() {
+                        return "the top-level classes of " + packageName;
+                    }
+                })
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(Peer.class, Connection.class)
+                .ignoreDependency(Connection.class, SendBatch.class)
                 .check(CLASSES);
     }
 

@@ -2,39 +2,39 @@ package org.dunmore.weft.federation.fanout;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for members that this server can reach although its tree does not. That happens when a cut is not transitive,
- * when a relay withholds, and when a member has lost its disk. A lazy link to one such member at a time repairs it.
+ * Looks for members that this server can reach although its tree does not (docs/connections.md#bridges). That happens
+ * when a cut is not transitive, when a relay withholds, and when a member has lost its disk. A lazy link to one such
+ * member at a time repairs it.
  */
 final class BridgeFinder {
     private static final long POLL_MILLIS = 500;
     private static final long PROBE_DELAY_MILLIS = 1000;
     private static final long BRIDGE_MILLIS = 4000;
+    private static final int CONFIRMATION_COUNT = 3;
 
     // After a heal the tree joins up by itself, in a few round trips. Bridges must not race it over the healed link.
-    private static final long NEAR_HOLD_OFF_MILLIS = 1500;
-    private static final long FAR_HOLD_OFF_MILLIS = 4000;
-
-    /** A member that is in the tree but failed a dial is probed again after this long, so that the tree can improve. */
-    private static final long STALE_FAILURE_MILLIS = 20_000;
+    private static final long SAME_SITE_DELAY_MILLIS = 1500;
+    private static final long OTHER_SITE_DELAY_MILLIS = 4000;
 
     private final Scheduler scheduler;
-    private final Dialer dialer;
+    private final ConnectionPlanner planner;
     private final RoomReplica replica;
     private final PresenceMap presence;
     private final double jitter;
     private @Nullable Peer bridge;
     private long bridgeEndMillis;
 
-    BridgeFinder(Scheduler scheduler, Dialer dialer, RoomReplica replica, PresenceMap presence) {
+    BridgeFinder(Scheduler scheduler, ConnectionPlanner planner, RoomReplica replica, PresenceMap presence) {
         this.scheduler = scheduler;
-        this.dialer = dialer;
+        this.planner = planner;
         this.replica = replica;
         this.presence = presence;
         jitter = scheduler.drawFraction();
@@ -45,60 +45,134 @@ final class BridgeFinder {
         return bridge;
     }
 
-    /** Probes absent members and chooses the bridge. Returns when to call again. */
+    /** Probes absent and unreachable members, and chooses the bridge. Returns when to call again. */
     long updateBridge(long now) {
-        List<Peer> reachable = new ArrayList<>();
-        presence.getAbsences().forEach((member, absence) -> {
-            if (now - absence.sinceMillis() < PROBE_DELAY_MILLIS || replica.isSuspended(member)) {
-                return;
-            }
-            if (!member.isConnected()
-                    && (member.isUnreachable() || member.getLastReachedMillis() < absence.sinceMillis())) {
-                dialer.renewDemand(member, Dialer.Demand.PROBE);
-            } else if (now - Math.max(absence.sinceMillis(), member.getReachableSinceMillis())
-                    >= getHoldOffMillis(member)) {
-                reachable.add(member);
-            }
-        });
+        List<Peer> members = replica.getMembers();
+        if (presence.getAbsences().isEmpty() && members.stream().noneMatch(BridgeFinder::contradictsPresence)) {
+            bridge = null;
+            return Scheduler.NEVER;
+        }
+        List<Peer> candidates = new ArrayList<>();
+        List<List<Peer>> sites = RemoteSites.groupMembers(members);
+        sites.add(members.stream().filter(member -> !member.isShared()).toList());
+        for (List<Peer> site : sites) {
+            searchAbsentMembers(site, candidates, now);
+            verifyPresentMembers(site, candidates);
+        }
+        candidates.removeIf(replica::isSuspended);
         if (bridge == null
-                || !reachable.contains(bridge)
+                || !candidates.contains(bridge)
                 || (now >= bridgeEndMillis
                         && !replica.getLink(bridge).getSubscription().isFetching())) {
-            bridge = reachable.isEmpty() ? null : reachable.get(scheduler.drawRandom(reachable.size()));
+            bridge = candidates.isEmpty() ? null : candidates.get(scheduler.drawRandom(candidates.size()));
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isShared() ? 4 : 1);
         }
-        if (bridge != null && (bridge.isConnected() || !isGapArriving(now))) {
-            dialer.renewDemand(bridge, Dialer.Demand.CONNECT);
+        // If a gap is arriving, another server has found a source for this side.
+        if (bridge != null && (bridge.isConnected() || now - replica.getLastBulkMillis() >= BRIDGE_MILLIS)) {
+            planner.requestConnection(bridge, isPresent(bridge) ? DialPriority.LAZY : DialPriority.REQUIRED);
         }
-        return Math.min(
-                probeStaleFailures(now), presence.getAbsences().isEmpty() ? Scheduler.NEVER : now + POLL_MILLIS);
+        return now + (presence.getAbsences().isEmpty() ? ConnectionPlanner.LEASE_MILLIS / 2 : POLL_MILLIS);
     }
 
-    /** Returns whether another server has found a source for this side, whose gap should cross the link alone. */
-    private boolean isGapArriving(long now) {
-        return now - replica.getLastBulkMillis() < BRIDGE_MILLIS;
+    /** Probes the absent members of {@code site}, and adds those to {@code candidates} that have answered long enough ago. */
+    private void searchAbsentMembers(List<Peer> site, List<Peer> candidates, long now) {
+        for (Peer member : site) {
+            PresenceMap.Absence absence = presence.getAbsences().get(member);
+            if (absence == null || now - absence.sinceMillis() < PROBE_DELAY_MILLIS || replica.isSuspended(member)) {
+                continue;
+            }
+            if (!wasReachedSince(member, absence.sinceMillis())) {
+                planner.requestProbe(member, DialPriority.SEARCH);
+                continue;
+            }
+            long contactMillis = Math.max(absence.sinceMillis(), member.getReachableSinceMillis());
+            if (member.equals(bridge)
+                    || now - contactMillis >= getDelayMillis(member)
+                    || (now - contactMillis >= member.getPeriodMillis()
+                            && confirmOnlyContact(member, site, contactMillis))) {
+                candidates.add(member);
+            }
+        }
     }
 
-    private long probeStaleFailures(long now) {
-        long dueMillis = presence.getLastChangeMillis() + STALE_FAILURE_MILLIS;
-        if (now < dueMillis) {
-            return dueMillis;
-        }
-        List<Peer> failed = replica.getMembers().stream()
-                .filter(member -> member.isUnreachable()
-                        && !presence.getAbsences().containsKey(member)
-                        && !member.isMetered()
-                        && !member.getAddresses().isEmpty())
+    /**
+     * Returns whether {@code member} is the only reachable one of its site, although others were dialed after
+     * {@code sinceMillis}. The link has then not healed, so the tree is unlikely to join up, and few servers can bridge.
+     */
+    private boolean confirmOnlyContact(Peer member, List<Peer> site, long sinceMillis) {
+        // A server without an address is reached through a relay, which may be the member.
+        List<Peer> others = site.stream()
+                .filter(other -> !other.equals(member) && !other.getAddresses().isEmpty())
                 .toList();
-        // All servers of a side probe all of the other side, which must not compete with a gap for the healed link.
-        if (!failed.isEmpty() && now - replica.getLastBulkMillisOfAnyRoom() >= STALE_FAILURE_MILLIS) {
-            failed.forEach(member -> dialer.renewDemand(member, Dialer.Demand.RECHECK));
+        // A queue shows that other pairs use the link too.
+        if (others.isEmpty()
+                || member.hasQueuedSince(sinceMillis)
+                || !others.stream().allMatch(Peer::isUnreachable)) {
+            return false;
         }
-        return failed.isEmpty() ? Scheduler.NEVER : now + Dialer.LEASE_MILLIS;
+        List<Peer> untried = others.stream()
+                .limit(CONFIRMATION_COUNT)
+                .filter(other -> other.getLastFailedAttemptMillis() < sinceMillis)
+                .toList();
+        untried.forEach(other -> planner.requestProbe(other, DialPriority.REQUIRED));
+        return untried.isEmpty();
     }
 
-    private long getHoldOffMillis(Peer member) {
-        return (member.isShared() ? FAR_HOLD_OFF_MILLIS + 8L * member.getRoundTripMillis() : NEAR_HOLD_OFF_MILLIS)
+    /**
+     * A hostile neighbor can report any member as present. So if some present members of {@code site} are unreachable, this
+     * probes the others. It adds to {@code candidates} those that answer while at least as many keep failing.
+     */
+    private void verifyPresentMembers(List<Peer> site, List<Peer> candidates) {
+        List<Peer> present = site.stream().filter(this::isPresent).toList();
+        List<Peer> failed =
+                present.stream().filter(BridgeFinder::contradictsPresence).toList();
+        if (failed.isEmpty()) {
+            return;
+        }
+        long outageMillis =
+                failed.stream().mapToLong(Peer::getUnreachableSinceMillis).max().orElseThrow();
+        List<Peer> reached = new ArrayList<>();
+        for (Peer member : present) {
+            if (wasReachedSince(member, outageMillis)) {
+                reached.add(member);
+            } else if (isCheapToProbe(member)) {
+                planner.requestProbe(member, DialPriority.SEARCH);
+            }
+        }
+        // If the cut divides the site, only a member that failed too is likely to be on its other side.
+        List<Peer> recovered = reached.stream()
+                .filter(member -> member.getRecoveredMillis() > outageMillis)
+                .toList();
+        List<Peer> exceptions = recovered.isEmpty() ? reached : recovered;
+        for (Peer member : exceptions) {
+            long sinceMillis = Math.max(outageMillis, member.getReachableSinceMillis());
+            long failedCount = failed.stream()
+                    .filter(other -> other.getLastFailedAttemptMillis() > sinceMillis)
+                    .count();
+            if (failedCount >= exceptions.size()) {
+                candidates.add(member);
+            }
+        }
+    }
+
+    private boolean isPresent(Peer member) {
+        return !presence.getAbsences().containsKey(member);
+    }
+
+    private static boolean wasReachedSince(Peer member, long millis) {
+        return member.isConnected() || (!member.isUnreachable() && member.getLastReachedMillis() >= millis);
+    }
+
+    private static boolean contradictsPresence(Peer member) {
+        return member.isUnreachable() && isCheapToProbe(member);
+    }
+
+    private static boolean isCheapToProbe(Peer member) {
+        return !member.isMetered() && !member.getAddresses().isEmpty();
+    }
+
+    private long getDelayMillis(Peer member) {
+        return (member.isShared() ? OTHER_SITE_DELAY_MILLIS + 8L * member.getRoundTripMillis() : SAME_SITE_DELAY_MILLIS)
                 + presence.getTurnMillis(member, jitter);
     }
 }

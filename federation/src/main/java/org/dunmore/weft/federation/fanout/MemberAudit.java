@@ -1,13 +1,16 @@
 package org.dunmore.weft.federation.fanout;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.dunmore.weft.federation.admission.TokenBucket;
-import org.dunmore.weft.federation.peer.Dialer;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
@@ -16,55 +19,64 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Connects to one more server now and then, in rotation. Two connected members announce their tips to each other, so in
- * time this finds a gap even if every neighbor is hostile. It also lets servers deliver invites to one behind NAT.
+ * Connects to the members of this server's rooms in rotation (docs/connections.md#audits). Two connected members announce
+ * their tips to each other, so in time this finds a gap even if every neighbor is hostile.
  */
 public final class MemberAudit {
-    // A handshake is about 3,000 bytes: 0.2 kbit/s while idle.
-    private static final long ACTIVE_INTERVAL_MILLIS = 6000;
-
-    private static final long MIN_INTERVAL_MILLIS = ACTIVE_INTERVAL_MILLIS / 2;
+    // A handshake is about 3,000 bytes: 0.2 kbit/s while idle. While active, the planner's budget sets the rate.
     private static final long IDLE_INTERVAL_MILLIS = 120_000;
-    private static final long METERED_ACTIVE_INTERVAL_MILLIS = 12_000;
     private static final long METERED_IDLE_INTERVAL_MILLIS = 900_000;
 
     /** A server counts as active for this long after it started, stored an event or reached a peer that had failed. */
     private static final long ACTIVE_MILLIS = 60_000;
+    /** An audit starts no sooner than this after a gap's last pack, or after its peer has become reachable. */
+    private static final long SETTLE_MILLIS = 10_000;
+
+    private static final int MIN_POLL_MILLIS = (int) ConnectionPlanner.LEASE_MILLIS / 2;
 
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
-    private final Map<Peer, Long> auditedMillis = new HashMap<>();
-
     private final long startMillis;
-    private final TokenBucket idleAudits;
-    private final TokenBucket activeAudits;
+    /** When each peer's last audit connected. */
+    private final Map<Peer, Long> auditedMillis = new HashMap<>();
+    /** At most one peer on the LAN and one over a WAN, whose budget is smaller. Each stays until it connects or fails. */
+    private final List<Peer> targets = new ArrayList<>();
+
+    private long lastIdleAuditMillis;
 
     public MemberAudit(NodeContext context, PeerManager peers, Replicator replicator) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
         startMillis = context.scheduler().getNow();
-        boolean metered = context.settings().metered();
-        long idleMillis = context.settings().isBehindNat() ? MIN_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
-        idleAudits = createBudget(metered ? METERED_IDLE_INTERVAL_MILLIS : idleMillis);
-        activeAudits = createBudget(metered ? METERED_ACTIVE_INTERVAL_MILLIS : MIN_INTERVAL_MILLIS);
+        lastIdleAuditMillis = startMillis;
     }
 
     public void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
-        scheduler.scheduleAction(
-                scheduler.getNow() + MIN_INTERVAL_MILLIS + scheduler.drawRandom((int) ACTIVE_INTERVAL_MILLIS), () -> {
-                    auditNextPeer(scheduler.getNow());
-                    scheduleAudit();
-                });
+        scheduler.scheduleAction(scheduler.getNow() + MIN_POLL_MILLIS + scheduler.drawRandom(MIN_POLL_MILLIS), () -> {
+            updateTargets(scheduler.getNow());
+            scheduleAudit();
+        });
     }
 
-    /** Returns an empty budget of one audit in {@code intervalMillis}. */
-    private TokenBucket createBudget(long intervalMillis) {
-        TokenBucket budget = new TokenBucket(1000.0 / intervalMillis, 1);
-        budget.spendTokens(context.scheduler().getNow(), 1);
-        return budget;
+    private void updateTargets(long now) {
+        boolean metered = context.settings().metered();
+        targets.stream().filter(Peer::isConnected).forEach(peer -> auditedMillis.put(peer, now));
+        targets.removeIf(peer -> peer.isConnected() || peer.isUnreachable());
+        if (now - replicator.getLastBulkMillis() < SETTLE_MILLIS) {
+            return;
+        }
+        if (now - lastIdleAuditMillis >= (metered ? METERED_IDLE_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS)) {
+            lastIdleAuditMillis = now;
+            findNextPeer(false, now).ifPresent(targets::add);
+        } else if (targets.size() < 2 && isActive(now)) {
+            findNextPeer(metered, now).ifPresent(targets::add);
+        }
+        // A metered server's budget for lazy links is as large as another's for audits.
+        targets.forEach(
+                peer -> peers.getPlanner().requestConnection(peer, metered ? DialPriority.LAZY : DialPriority.SEARCH));
     }
 
     /** After a start or a split, events may be missing although none arrives. */
@@ -74,15 +86,7 @@ public final class MemberAudit {
                         .anyMatch(peer -> now - peer.getRecoveredMillis() < ACTIVE_MILLIS);
     }
 
-    private void auditNextPeer(long now) {
-        if (now - replicator.getLastBulkMillis() < ACTIVE_INTERVAL_MILLIS) {
-            return;
-        }
-        boolean idleAuditDue = idleAudits.tryAcquire(now);
-        if (!idleAuditDue && (!isActive(now) || !activeAudits.tryAcquire(now))) {
-            return;
-        }
-        boolean smallRoomsOnly = context.settings().metered() && !idleAuditDue;
+    private Optional<Peer> findNextPeer(boolean smallRoomsOnly, long now) {
         // Members of small rooms come first: there, a few hostile servers can be all of a server's neighbors.
         Map<Peer, Integer> roomSizes = new LinkedHashMap<>();
         for (RoomReplica replica : replicator.getReplicas()) {
@@ -91,25 +95,16 @@ public final class MemberAudit {
                 members.forEach(member -> roomSizes.merge(member, members.size(), Math::min));
             }
         }
-        if (context.settings().isBehindNat() && !smallRoomsOnly) {
-            peers.getDirectory().getPeers().forEach(peer -> roomSizes.putIfAbsent(peer, Integer.MAX_VALUE));
-            // No room probes a server that is not its member, and that server cannot dial this one.
-            peers.getDirectory().getPeers().stream()
-                    .filter(peer -> peer.isUnreachable() && !peer.getAddresses().isEmpty())
-                    .forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.PROBE));
-        }
+        Predicate<Peer> hasFreeSlot =
+                peer -> targets.stream().noneMatch(target -> target.isOverWan() == peer.isOverWan());
         // Each server has its own order, or all would connect to the same member at once.
         long ownHash = peers.getDirectory().getPeer(context.getServerName()).getNameHash();
-        roomSizes.keySet().stream()
+        return roomSizes.keySet().stream()
                 .filter(peer -> !peer.isConnected() && !peer.isUnreachable() && (!peer.isMetered() || smallRoomsOnly))
-                .filter(peer -> now - peer.getReachableSinceMillis() > 2 * ACTIVE_INTERVAL_MILLIS)
-                .filter(peer -> !peer.getName().equals(context.getServerName()))
+                .filter(peer -> now - peer.getReachableSinceMillis() > SETTLE_MILLIS)
+                .filter(hasFreeSlot)
                 .min(Comparator.comparingLong((Peer peer) -> auditedMillis.getOrDefault(peer, Scheduler.DISTANT_PAST))
                         .thenComparing(roomSizes::get)
-                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() - ownHash)))
-                .ifPresent(peer -> {
-                    auditedMillis.put(peer, now);
-                    peers.getDialer().renewDemand(peer, Dialer.Demand.LAZY_CONNECT);
-                });
+                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() - ownHash)));
     }
 }

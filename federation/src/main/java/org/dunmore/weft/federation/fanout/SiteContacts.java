@@ -3,7 +3,8 @@ package org.dunmore.weft.federation.fanout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Announce;
@@ -23,11 +24,11 @@ final class SiteContacts {
         long leaseEndMillis = Scheduler.DISTANT_PAST;
     }
 
-    private final Dialer dialer;
+    private final ConnectionPlanner planner;
     private Map<Peer, Contact> contacts = Map.of();
 
-    SiteContacts(Dialer dialer) {
-        this.dialer = dialer;
+    SiteContacts(ConnectionPlanner planner) {
+        this.planner = planner;
     }
 
     boolean isLinked(Peer peer, long now) {
@@ -59,8 +60,7 @@ final class SiteContacts {
                 if (Math.max(pendingCount, roomLength - contact.lengthWhenConnected)
                         >= Announce.LARGE_GAP_EVENT_COUNT) {
                     contact.leaseEndMillis = now + LEASE_MILLIS;
-                    dialer.renewDemand(peer, Dialer.Demand.CONNECT);
-                    dialer.renewDemand(peer, Dialer.Demand.FAST_PROBE);
+                    planner.requestConnection(peer, DialPriority.GAP);
                 }
                 anyLinked |= now < contact.leaseEndMillis;
             }

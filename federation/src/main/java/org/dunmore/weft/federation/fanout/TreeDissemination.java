@@ -11,7 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -48,18 +49,17 @@ public final class TreeDissemination implements Dissemination {
     /** A working parent is not exchanged for one whose last suspension ended within this time. */
     private static final long PROBATION_MILLIS = 300_000;
 
-    /** In a larger room, a hostile link across a split would cost so much that lazy links follow a heal at once. */
+    /** A room with this many other servers is large. Only the top members of its sites link to other sites. */
     static final int LARGE_ROOM_SIZE = 16;
 
     private static final long MIN_DEMOTION_MILLIS = 30_000;
     private static final long MAX_DEMOTION_MILLIS = 3_600_000;
-    private static final int LARGE_FEDERATION_SIZE = 64;
     private static final long RECOVERY_MILLIS = 15_000;
 
     private final NodeContext context;
     private final PeerManager peers;
     private final Directory directory;
-    private final Dialer dialer;
+    private final ConnectionPlanner planner;
     private final RoomReplica replica;
     private final Peer self;
     private final PresenceMap presence;
@@ -98,12 +98,12 @@ public final class TreeDissemination implements Dissemination {
         this.peers = peers;
         this.replica = replica;
         directory = peers.getDirectory();
-        dialer = peers.getDialer();
+        planner = peers.getPlanner();
         self = directory.getPeer(context.getServerName());
         presence = new PresenceMap(context.scheduler(), replica, self);
-        bridgeFinder = new BridgeFinder(context.scheduler(), dialer, replica, presence);
+        bridgeFinder = new BridgeFinder(context.scheduler(), planner, replica, presence);
         timing = new LinkTiming(replica, context.settings().metered());
-        contacts = new SiteContacts(dialer);
+        contacts = new SiteContacts(planner);
         ranking = new MemberRanking(replica.getRoom().getId(), self, rankedMembers);
     }
 
@@ -149,7 +149,7 @@ public final class TreeDissemination implements Dissemination {
         boolean settled = neighbors.stream().allMatch(Peer::isConnected)
                 && (neighbors.isEmpty() || neighbors.getFirst().equals(parent))
                 && neighbors.size() == Math.min(NEIGHBOR_COUNT, candidates.size());
-        return settled ? nextMillis : Math.min(nextMillis, now + Dialer.LEASE_MILLIS / 2);
+        return settled ? nextMillis : Math.min(nextMillis, now + ConnectionPlanner.LEASE_MILLIS / 2);
     }
 
     @Override
@@ -276,7 +276,7 @@ public final class TreeDissemination implements Dissemination {
             if (candidate.isUnreachable()) {
                 failed.add(candidate);
             } else if (candidate.getDistanceClass() < 0) {
-                dialer.renewDemand(candidate, Dialer.Demand.PROBE);
+                planner.requestProbe(candidate, DialPriority.REQUIRED);
                 probeCount++;
             } else if (!replica.isSuspended(candidate) && !(replacesOverdue && candidate.isOverdue())) {
                 usable.add(candidate);
@@ -286,16 +286,11 @@ public final class TreeDissemination implements Dissemination {
         distancesPending = probeCount > 0;
         boolean orphaned = usable.stream().allMatch(peer -> isDemoted(peer, now));
         for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
-            if (orphaned) {
-                boolean likelyParent = getRankInSite(candidate) < NEIGHBOR_COUNT;
-                dialer.renewDemand(candidate, likelyParent ? selectParentProbe(candidate) : Dialer.Demand.PROBE);
-            } else {
-                // The top server of a site must find a local candidate before a gap starts to cross from another site.
-                boolean urgent = nearCount == 0
-                        && candidate.getDistanceClass() == 0
-                        && !context.settings().metered();
-                dialer.renewDemand(candidate, urgent ? Dialer.Demand.FAST_PROBE : Dialer.Demand.RECHECK);
-            }
+            // The top server of a site must find a candidate in it before a gap starts to cross from another site.
+            boolean likelyParent = orphaned
+                    ? getRankInSite(candidate) < NEIGHBOR_COUNT
+                    : nearCount == 0 && candidate.getDistanceClass() == 0;
+            planner.requestProbe(candidate, likelyParent ? getParentPriority() : DialPriority.LAZY);
         }
         usable.sort(Comparator.comparing((Peer peer) -> isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
@@ -306,17 +301,12 @@ public final class TreeDissemination implements Dissemination {
         return usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
     }
 
-    private Dialer.Demand selectParentProbe(Peer candidate) {
-        int length = replica.getRoom().getLength();
-        if (length > lengthAtLastUpdate
-                && length - lengthWithParent >= Announce.LARGE_GAP_EVENT_COUNT
-                && candidate.hasShortRoundTrip()) {
-            return Dialer.Demand.GAP_PROBE;
-        }
-        // Nearly every server tops some small room.
-        boolean fast = rankedMembers.size() >= LARGE_ROOM_SIZE
-                || (directory.getPeers().size() <= LARGE_ROOM_SIZE && !candidate.hasLongRoundTrip());
-        return fast ? Dialer.Demand.FAST_PROBE : Dialer.Demand.PARENT_PROBE;
+    /** Nearly every server is the top member of some small room, so those need a large gap for the highest priority. */
+    private DialPriority getParentPriority() {
+        return rankedMembers.size() >= LARGE_ROOM_SIZE
+                        || replica.getRoom().getLength() - lengthWithParent >= Announce.LARGE_GAP_EVENT_COUNT
+                ? DialPriority.GAP
+                : DialPriority.REQUIRED;
     }
 
     private void updateParent(long now) {
@@ -385,7 +375,7 @@ public final class TreeDissemination implements Dissemination {
                 overdue = false;
             }
         }
-        connecting.forEach(peer -> dialer.renewDemand(peer, Dialer.Demand.CONNECT));
+        connecting.forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
     }
 
     private void setParent(Peer peer, long now) {
@@ -402,13 +392,8 @@ public final class TreeDissemination implements Dissemination {
     private void setLinkModes(long now) {
         Peer bridge = bridgeFinder.getBridge();
         for (Peer neighbor : neighbors) {
-            if (parent != null && mayConnectLazily(neighbor, now)) {
-                // The budget for far handshakes would leave most rooms without a check of their far parent for minutes.
-                boolean bypassesBudget = neighbor.isShared()
-                        && neighbor.hasShortRoundTrip()
-                        && !neighbor.isMetered()
-                        && !context.settings().metered();
-                dialer.renewDemand(neighbor, bypassesBudget ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+            if (parent != null) {
+                planner.requestConnection(neighbor, DialPriority.LAZY);
             }
         }
         for (RoomLink link : replica.getLinks()) {
@@ -425,18 +410,5 @@ public final class TreeDissemination implements Dissemination {
 
     private static boolean isRecentlyRecovered(Peer peer, long now) {
         return now - peer.getRecoveredMillis() < RECOVERY_MILLIS;
-    }
-
-    private boolean mayConnectLazily(Peer neighbor, long now) {
-        if (!neighbor.hasLongRoundTrip()) {
-            // The thousands of small rooms of a large federation would triple the handshakes of a heal.
-            return rankedMembers.size() >= LARGE_ROOM_SIZE
-                    || directory.getPeers().size() <= LARGE_FEDERATION_SIZE
-                    || !isRecentlyRecovered(neighbor, now);
-        }
-
-        return ((rankedMembers.size() >= LARGE_ROOM_SIZE && !context.settings().metered())
-                || now - Math.max(neighbor.getReachableSinceMillis(), replica.getLastBulkMillisOfAnyRoom())
-                        > SETTLE_MILLIS);
     }
 }

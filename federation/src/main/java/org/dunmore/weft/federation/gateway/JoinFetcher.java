@@ -17,12 +17,13 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.reconcile.Subscription;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class JoinFetcher {
     private static final int MAX_DECLINE_EVENT_COUNT = 5000;
 
     private static final long POLL_MILLIS = 50;
+    private static final long CHECK_INTERVAL_MILLIS = 1000;
 
     /** How long a join waits for gossip to name a candidate server, once a peer is connected. */
     private static final long DIRECTORY_TIMEOUT_MILLIS = 4000;
@@ -60,7 +62,10 @@ public final class JoinFetcher {
     private static final long MAX_EVENT_TIMEOUT_MILLIS = 256_000;
 
     /** The limit while a named server that refused is connected: it may have received the room or the invite since. */
-    private static final long MAX_CONTESTED_TIMEOUT_MILLIS = 32_000;
+    private static final long MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS = 32_000;
+
+    /** A running fetch. The room last grew, to {@code roomLength}, or the fetch began, at {@code lastEventMillis}. */
+    private record Attempt(RoomLink link, int number, int roomLength, long lastEventMillis) {}
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -194,7 +199,7 @@ public final class JoinFetcher {
                 refusingPeers.remove(candidates.element());
                 awaitConnection(candidates.remove(), context.scheduler().getNow());
             } else if (mayRetry()) {
-                unreachedPeers.forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT));
+                unreachedPeers.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED));
                 unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
                 context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
             } else if (anyForbidden) {
@@ -257,8 +262,7 @@ public final class JoinFetcher {
                     forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
                     handleStatus(status);
                 });
-                watchProgress(link, attemptNumber, now);
-                watchEvents(link, attemptNumber, 0);
+                scheduleCheck(new Attempt(link, attemptNumber, startLength, now));
             } else if (!peer.isConnected() && timedOutPeers.contains(peer)) {
                 recordUnreached(peer);
                 handleStatus(null);
@@ -270,53 +274,60 @@ public final class JoinFetcher {
                 recordUnreached(peer);
                 handleStatus(null);
             } else {
-                peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT);
+                peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED);
                 context.scheduler().scheduleAction(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
             }
         }
 
-        private void watchProgress(RoomLink link, int watchedAttempt, long startMillis) {
-            if (attemptNumber != watchedAttempt) {
-                return;
-            }
-            long deadline = Math.max(startMillis, link.getSubscription().getIdleSinceMillis()) + STALL_TIMEOUT_MILLIS;
-            long now = context.scheduler().getNow();
-            if (now >= deadline || getRoomLength() > maxEventCount) {
-                link.getSubscription().endJoinFetch(null);
+        private void scheduleCheck(Attempt attempt) {
+            long delayMillis = maxEventCount == Integer.MAX_VALUE ? CHECK_INTERVAL_MILLIS : POLL_MILLIS;
+            context.scheduler().scheduleAction(context.scheduler().getNow() + delayMillis, () -> {
+                if (attemptNumber == attempt.number) {
+                    checkAttempt(attempt, context.scheduler().getNow());
+                }
+            });
+        }
+
+        private void checkAttempt(Attempt attempt, long now) {
+            Subscription subscription = attempt.link.getSubscription();
+            replicator.openReplica(roomId);
+            long eventlessMillis = now - attempt.lastEventMillis;
+            if (getRoomLength() > maxEventCount
+                    || Math.min(eventlessMillis, now - subscription.getIdleSinceMillis()) >= STALL_TIMEOUT_MILLIS) {
+                subscription.endJoinFetch(null);
+            } else if (getRoomLength() > attempt.roomLength) {
+                scheduleCheck(new Attempt(attempt.link, attempt.number, getRoomLength(), now));
+            } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS
+                    && (isJoined(roomId) || preferNamedCandidate() || eventlessMillis >= getEventTimeoutMillis())) {
+                requeueSource(attempt.link.getPeer(), now);
+                subscription.endJoinFetch(null);
             } else {
-                replicator.openReplica(roomId);
-                long checkMillis = maxEventCount == Integer.MAX_VALUE ? deadline : now + POLL_MILLIS;
-                context.scheduler().scheduleAction(checkMillis, () -> watchProgress(link, watchedAttempt, startMillis));
+                scheduleCheck(attempt);
             }
         }
 
-        private void watchEvents(RoomLink link, int watchedAttempt, long idleMillis) {
-            int length = getRoomLength();
-            context.scheduler().scheduleAction(context.scheduler().getNow() + INITIAL_EVENT_TIMEOUT_MILLIS, () -> {
-                if (attemptNumber != watchedAttempt) {
-                    return;
-                }
-                long newIdleMillis = getRoomLength() > length ? 0 : idleMillis + INITIAL_EVENT_TIMEOUT_MILLIS;
-                List<Peer> alternatives = listNamedPeers()
-                        .filter(peer -> peer.isConnected() && refusingPeers.contains(peer))
-                        .toList();
-                long timeoutMillis = alternatives.isEmpty()
-                        ? eventTimeoutMillis
-                        : Math.min(eventTimeoutMillis, MAX_CONTESTED_TIMEOUT_MILLIS);
-                if (newIdleMillis == 0
-                        || (!isJoined(roomId) && !preferNamedCandidate() && newIdleMillis < timeoutMillis)) {
-                    watchEvents(link, watchedAttempt, newIdleMillis);
-                    return;
-                }
-                if (!anyForbidden && context.scheduler().getNow() - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
-                    eventTimeoutMillis = Math.min(2 * eventTimeoutMillis, MAX_EVENT_TIMEOUT_MILLIS);
-                    alternatives.stream()
-                            .filter(peer -> !candidates.contains(peer))
-                            .forEach(candidates::add);
-                    candidates.add(link.getPeer());
-                }
-                link.getSubscription().endJoinFetch(null);
-            });
+        private long getEventTimeoutMillis() {
+            return listAlternatives().isEmpty()
+                    ? eventTimeoutMillis
+                    : Math.min(eventTimeoutMillis, MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS);
+        }
+
+        /** Returns the connected named servers that have refused. */
+        private List<Peer> listAlternatives() {
+            return listNamedPeers()
+                    .filter(peer -> peer.isConnected() && refusingPeers.contains(peer))
+                    .toList();
+        }
+
+        /** Puts {@code source}, which may only be slow, behind the other candidates, and doubles its timeout. */
+        private void requeueSource(Peer source, long now) {
+            if (!anyForbidden && now - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
+                eventTimeoutMillis = Math.min(2 * eventTimeoutMillis, MAX_EVENT_TIMEOUT_MILLIS);
+                listAlternatives().stream()
+                        .filter(peer -> !candidates.contains(peer))
+                        .forEach(candidates::add);
+                candidates.add(source);
+            }
         }
 
         /**
@@ -324,7 +335,7 @@ public final class JoinFetcher {
          * Returns false if there is none.
          */
         private boolean preferNamedCandidate() {
-            unreachedPeers.forEach(peer -> peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT));
+            unreachedPeers.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED));
             Optional<Peer> named = listNamedPeers()
                     .filter(peer -> !triedPeers.contains(peer) || (unreachedPeers.contains(peer) && peer.isConnected()))
                     .findFirst();

@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.gateway.Delivery.Priority;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -90,7 +90,7 @@ public final class Outbox {
         }
     }
 
-    void cancelDelivery(Delivery delivery) {
+    public void cancelDelivery(Delivery delivery) {
         unsyncedDeliveries.remove(delivery);
         RecipientQueue queue = queues.get(delivery.serverName);
         if (queue != null) {
@@ -216,10 +216,13 @@ public final class Outbox {
 
         private void requestConnection(Peer peer) {
             Priority priority = Collections.min(deliveriesByPriority.keySet());
-            Dialer.Demand demand = priority == Priority.BACKGROUND ? Dialer.Demand.LAZY_CONNECT : Dialer.Demand.CONNECT;
-            peers.getDialer()
-                    .renewDemand(
-                            peer, peer.isUnreachable() && priority != Priority.URGENT ? Dialer.Demand.PROBE : demand);
+            if (peer.isUnreachable() && priority != Priority.URGENT) {
+                peers.getPlanner().requestProbe(peer, DialPriority.LAZY);
+            } else {
+                peers.getPlanner()
+                        .requestConnection(
+                                peer, priority == Priority.BACKGROUND ? DialPriority.LAZY : DialPriority.REQUIRED);
+            }
         }
 
         private void requeueTransmissions() {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
@@ -97,9 +97,9 @@ public final class RemovalSearch {
                         room.getId(),
                         room.getTipIds().stream().limit(Announce.MAX_TIPS).toList()));
             } else if (peer.isUnreachable()) {
-                peers.getDialer().renewDemand(peer, Dialer.Demand.PROBE);
+                peers.getPlanner().requestProbe(peer, DialPriority.LAZY);
             } else if (dialCount++ < MAX_PARALLEL_DIALS) {
-                peers.getDialer().renewDemand(peer, Dialer.Demand.CONNECT);
+                peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED);
             }
         }
     }

@@ -7,7 +7,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -91,7 +91,7 @@ public final class Requests {
         if (connection != null) {
             connection.sendMessage(message);
         } else if (!pending.future.isDone()) {
-            peers.getDialer().renewDemand(pending.peer, Dialer.Demand.CONNECT);
+            peers.getPlanner().requestConnection(pending.peer, DialPriority.REQUIRED);
             scheduler.scheduleAction(
                     scheduler.getNow() + CONNECT_POLL_MILLIS, () -> sendWhenConnected(pending, message));
         }

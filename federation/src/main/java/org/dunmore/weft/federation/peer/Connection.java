@@ -16,14 +16,18 @@ import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** An authenticated connection: its liveness, its queued work in each direction, and back-pressure. */
+/** An authenticated connection: its queued work in each direction, what that work may cost, and back-pressure. */
 public final class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
     /** The overhead that a repeated response is charged, which holds such responses to 500 kB/s. */
     private static final int SENT_BYTES_PER_COST = 10;
 
-    /** Over a long round trip, that is 12.5 kB/s after a burst of 500 kB. */
-    private static final int COST_PER_DISTANT_BYTE = 4;
+    /** Over a WAN, that is 12.5 kB/s after a burst of 500 kB. */
+    private static final int COST_PER_WAN_BYTE = 4;
 
     /** The limit on the surcharge for one response, which takes 10 s to repay. */
     private static final int MAX_SITE_SURCHARGE = 500_000;
@@ -48,10 +52,25 @@ public final class Connection {
     private static final int MAX_WRITE_WINDOW_BYTES = 256 * 1024;
 
     private static final long WRITE_TIMEOUT_MILLIS = 60_000;
-    /** After a stall of its own, a server reads its sockets for this long before it closes a silent connection. */
-    private static final long STALL_GRACE_MILLIS = 800;
 
-    private static final long MAX_RESPONSE_MILLIS = 40_000;
+    /** What a connection needs from the node. */
+    interface Owner {
+        /** Handles {@code message} in the peer's turn, and returns the cost. */
+        long handleMessage(Connection connection, Message message);
+
+        void handleOverdueChanged(Connection connection);
+
+        /** {@code failed} marks the peer as unreachable. */
+        void removeConnection(Connection connection, boolean failed, String cause);
+
+        FairQueue getInboundQueue();
+
+        FairQueue getOutboundQueue();
+
+        boolean isStorageAvailable();
+
+        int getOwnSiteSize();
+    }
 
     /** A queue of work for one room in one direction. Rooms on a connection take turns, a slice each. */
     public interface StreamWorker extends FairQueue.Worker {}
@@ -62,9 +81,7 @@ public final class Connection {
     final ServerCertificate certificate;
     final boolean outbound;
     final long openedMillis;
-    final FairQueue.Worker inboundWorker = new InboundWorker();
-    final FairQueue.Worker outboundWorker = new OutboundWorker();
-    long lastHeardMillis;
+    final Liveness liveness;
     long lastUsedMillis;
     long sentDirectoryDigest;
     /** How many digests the peer may still answer with a summary. */
@@ -75,10 +92,12 @@ public final class Connection {
     Set<String> features = Set.of();
 
     private final Peer peer;
-    private final PeerManager manager;
+    private final Owner owner;
     private final Scheduler scheduler;
-    private final ResponseTimeout responseTimeout;
-    private final Alarm livenessAlarm;
+    private final FairQueue.Worker inboundWorker = new InboundWorker();
+    private final FairQueue.Worker outboundWorker = new OutboundWorker();
+    private final SendBatch batch;
+    private final Alarm writeAlarm;
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
     private final LinkedHashSet<StreamWorker> inboundStreams = new LinkedHashSet<>();
@@ -92,13 +111,6 @@ public final class Connection {
     private long lastWrittenMillis;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long lastPongMillis = Scheduler.DISTANT_PAST;
-    private long lastPingMillis = Scheduler.DISTANT_PAST;
-    private boolean awaitsPong;
-    private long requestMillis;
-    private long responseDeadline = Scheduler.NEVER;
-    private long overdueDeadline = Scheduler.NEVER;
-    private boolean overdue;
-    private long acknowledgeDeadline = Scheduler.NEVER;
     private double recentWrittenBytes;
 
     Connection(
@@ -106,20 +118,20 @@ public final class Connection {
             Peer peer,
             ServerCertificate certificate,
             boolean outbound,
-            PeerManager manager,
+            ResponseTimeout timeout,
+            Owner owner,
             Scheduler scheduler) {
         this.id = id;
         this.peer = peer;
         this.certificate = certificate;
         this.outbound = outbound;
-        this.manager = manager;
+        this.owner = owner;
         this.scheduler = scheduler;
         openedMillis = scheduler.getNow();
-        lastHeardMillis = openedMillis;
         lastUsedMillis = openedMillis;
-        responseTimeout = new ResponseTimeout(
-                peer, PeerCounts.countPeers(manager.getDirectory().getPeers()).getSmallerSideCount(), openedMillis);
-        livenessAlarm = new Alarm(scheduler, this::checkLiveness);
+        liveness = new Liveness(scheduler, peer.path, timeout, new LivenessListener());
+        batch = new SendBatch(this, scheduler);
+        writeAlarm = new Alarm(scheduler, this::checkWriteProgress);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }
 
@@ -129,6 +141,10 @@ public final class Connection {
 
     public Peer getPeer() {
         return peer;
+    }
+
+    public SendBatch getBatch() {
+        return batch;
     }
 
     public boolean isOpen() {
@@ -141,12 +157,12 @@ public final class Connection {
 
     /** Returns whether a response is so late that the peer is probably gone. Any byte from it ends that. */
     public boolean isOverdue() {
-        return overdue;
+        return liveness.isOverdue();
     }
 
     /** Returns whether bytes have arrived at or after {@code millis}. */
     public boolean wasHeardSince(long millis) {
-        return lastHeardMillis >= millis;
+        return liveness.getLastHeardMillis() >= millis;
     }
 
     /** Returns whether the peer has named the optional protocol feature {@code name}. */
@@ -161,7 +177,7 @@ public final class Connection {
 
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
     public long getCongestionMillis() {
-        return responseTimeout.getCongestionMillis(scheduler.getNow());
+        return liveness.getCongestionMillis();
     }
 
     /** Keeps the connection from being closed as idle. */
@@ -173,6 +189,7 @@ public final class Connection {
         if (!open) {
             return;
         }
+        batch.releaseOutput();
         byte[] frame = MessageCodec.encode(message);
         long now = scheduler.getNow();
         if (unsentBytes == 0) {
@@ -181,38 +198,24 @@ public final class Connection {
         unsentBytes += frame.length;
         sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
-        if (message instanceof Ping) {
-            lastPingMillis = now;
-            awaitsPong = true;
-        }
-        acknowledgeDeadline = Scheduler.NEVER;
-        if (!(message instanceof Pong) && responseDeadline == Scheduler.NEVER) {
-            requestMillis = now;
-            responseDeadline = now + responseTimeout.getTimeoutMillis(now);
-            overdueDeadline = now + responseTimeout.getOverdueMillis(now);
-            livenessAlarm.wakeAt(overdueDeadline);
-        }
-        if (unsentBytes > CLOSE_UNSENT_BYTES) {
-            livenessAlarm.wakeNow();
+        liveness.recordSent(message);
+        if (isWriteBlocked()) {
+            writeAlarm.wakeNow();
         }
     }
 
     /** Sends a ping if the peer has been silent for {@code silenceMillis}, or longer if congested, and owes no response. */
     public void checkAlive(long silenceMillis) {
-        if (responseDeadline == Scheduler.NEVER
-                && scheduler.getNow() - lastHeardMillis >= silenceMillis + getCongestionMillis()) {
+        if (!liveness.awaitsResponse()
+                && scheduler.getNow() - liveness.getLastHeardMillis() >= silenceMillis + getCongestionMillis()) {
             sendMessage(new Ping());
         }
     }
 
     /** Sends a ping, at most one in a period. One that is still unanswered has waited for at least its age. */
     public void measureQueueDelay() {
-        long ageMillis = scheduler.getNow() - lastPingMillis;
-        if (awaitsPong
-                && !wasHeardSince(lastPingMillis + peer.getRoundTripMillis())
-                && ageMillis > 2L * peer.getRoundTripMillis()) {
-            peer.path.recordPing(ageMillis, scheduler.getNow());
-        } else if (ageMillis >= peer.getPeriodMillis()) {
+        if (!liveness.recordUnansweredPing()
+                && scheduler.getNow() - liveness.getLastPingMillis() >= peer.getPeriodMillis()) {
             sendMessage(new Ping());
         }
     }
@@ -229,13 +232,13 @@ public final class Connection {
 
     public void scheduleInbound(StreamWorker stream) {
         inboundStreams.add(stream);
-        manager.activateInbound(this);
+        activateInbound();
     }
 
     public void scheduleOutbound(StreamWorker stream) {
         markUsed();
         outboundStreams.add(stream);
-        manager.activateOutbound(this);
+        activateOutbound();
     }
 
     public boolean isChunking() {
@@ -257,7 +260,7 @@ public final class Connection {
             if (outboundStreams.remove(stream)) {
                 outboundStreams.add(stream);
             }
-            manager.activateOutbound(this);
+            activateOutbound();
         }
     }
 
@@ -268,8 +271,7 @@ public final class Connection {
         if (open && shouldRead != reading) {
             reading = shouldRead;
             scheduler.emitEffect(new Effect.SetReading(id, reading));
-            clearResponseDeadlines();
-            livenessAlarm.wakeNow();
+            liveness.setReading(reading);
         }
     }
 
@@ -280,15 +282,11 @@ public final class Connection {
     long getResponseCost(long byteCount) {
         long cost = getBaseResponseCost(byteCount);
         boolean suspect = cost > 0 && peer.isShared() && peer.overheadBudget.isHalfEmpty(scheduler.getNow());
-        return cost
-                + (suspect
-                        ? Math.min(
-                                MAX_SITE_SURCHARGE, cost * (manager.getSites().getOwnSiteSize() - 1))
-                        : 0);
+        return cost + (suspect ? Math.min(MAX_SITE_SURCHARGE, cost * (owner.getOwnSiteSize() - 1)) : 0);
     }
 
     private long getBaseResponseCost(long byteCount) {
-        return peer.hasShortRoundTrip() ? byteCount / SENT_BYTES_PER_COST : byteCount * COST_PER_DISTANT_BYTE;
+        return peer.hasShortRoundTrip() ? byteCount / SENT_BYTES_PER_COST : byteCount * COST_PER_WAN_BYTE;
     }
 
     /** Exempts from the budget the overhead of comparing and linking {@code roomCount} rooms after either side's start. */
@@ -314,40 +312,31 @@ public final class Connection {
     /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
     public void rejectPeer(String cause) {
         // The peer can repeat the violation at each server that shares this one's link.
-        peer.protocolFaults.recordFailure(
-                scheduler.getNow(), peer.hasLongRoundTrip() ? manager.getSites().getOwnSiteSize() : 1);
+        peer.protocolFaults.recordFailure(scheduler.getNow(), peer.hasLongRoundTrip() ? owner.getOwnSiteSize() : 1);
         peer.evidence = cause;
-        manager.closeConnection(this, true, cause);
+        LOG.warn("Refusing {}: {}", peer.getName(), cause.replaceAll("\\p{Cntrl}", "?"));
+        close(true, cause);
     }
 
     void recordReceived(Message message, int frameBytes) {
-        responseTimeout.recordFrame(frameBytes, scheduler.getNow());
-        recordHeard();
+        liveness.recordReceived(message, frameBytes);
         if (message instanceof Ping
                 && unsentBytes < MAX_UNSENT_BYTES
-                && lastHeardMillis - lastPongMillis >= MIN_PONG_INTERVAL_MILLIS) {
-            lastPongMillis = lastHeardMillis;
+                && scheduler.getNow() - lastPongMillis >= MIN_PONG_INTERVAL_MILLIS) {
+            lastPongMillis = scheduler.getNow();
             sendMessage(new Pong(true));
-        } else if (message instanceof Pong pong && pong.immediate() && awaitsPong) {
-            awaitsPong = false;
-            if (!scheduler.hasStalledSince(lastPingMillis)) {
-                peer.path.recordPing(lastHeardMillis - lastPingMillis, lastHeardMillis);
-            }
-        } else if (!(message instanceof Pong)) {
-            scheduleAcknowledgement();
         }
     }
 
     void recordPartialFrame() {
-        recordHeard();
-        lastPartialFrameMillis = lastHeardMillis;
-        scheduleAcknowledgement();
+        liveness.recordPartialFrame();
+        lastPartialFrameMillis = liveness.getLastHeardMillis();
     }
 
     void enqueueMessage(Message message, int frameBytes) {
         messages.add(new QueuedMessage(message, frameBytes));
         addQueuedBytes(frameBytes);
-        manager.activateInbound(this);
+        activateInbound();
     }
 
     void handleWritten(int frameBytes) {
@@ -356,16 +345,25 @@ public final class Connection {
         activateWorkers();
     }
 
+    /** {@code failed} marks the peer as unreachable. */
+    void close(boolean failed, String cause) {
+        if (open) {
+            scheduler.emitEffect(new Effect.Close(id));
+            owner.removeConnection(this, failed, cause);
+        }
+    }
+
     void markClosed() {
         open = false;
+        liveness.stopTimers();
         messages.clear();
         inboundStreams.clear();
         outboundStreams.clear();
     }
 
     void activateWorkers() {
-        manager.activateInbound(this);
-        manager.activateOutbound(this);
+        activateInbound();
+        activateOutbound();
     }
 
     private void recordWritten(long now, int bytes) {
@@ -380,62 +378,31 @@ public final class Connection {
                 : Math.clamp(getWriteRate() / 4, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES);
     }
 
-    private void recordHeard() {
-        lastHeardMillis = scheduler.getNow();
-        if (responseDeadline != Scheduler.NEVER && !scheduler.hasStalledSince(requestMillis)) {
-            responseTimeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
-        }
-        clearResponseDeadlines();
-    }
-
-    private void clearResponseDeadlines() {
-        responseDeadline = Scheduler.NEVER;
-        overdueDeadline = Scheduler.NEVER;
-        if (overdue) {
-            overdue = false;
-            manager.notifyReachabilityChanged(peer);
+    private void activateInbound() {
+        if (inboundWorker.hasWork()) {
+            owner.getInboundQueue()
+                    .activateAccount(
+                            peer.inboundAccount, () -> peer.connection == null ? null : peer.connection.inboundWorker);
         }
     }
 
-    private void scheduleAcknowledgement() {
-        if (acknowledgeDeadline == Scheduler.NEVER) {
-            acknowledgeDeadline = scheduler.getNow() + ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS;
-            livenessAlarm.wakeAt(acknowledgeDeadline);
+    private void activateOutbound() {
+        if (outboundWorker.hasWork()) {
+            owner.getOutboundQueue()
+                    .activateAccount(
+                            peer.outboundAccount,
+                            () -> peer.connection == null ? null : peer.connection.outboundWorker);
         }
     }
 
-    private void checkLiveness() {
-        if (!open) {
-            return;
-        }
-        long now = scheduler.getNow();
-        if (now >= responseDeadline && responseDeadline - requestMillis < MAX_RESPONSE_MILLIS) {
-            responseDeadline = Math.max(responseDeadline, scheduler.getLastStallEndMillis() + STALL_GRACE_MILLIS);
-        }
-        if (reading && now >= responseDeadline) {
-            manager.closeConnection(this, true, "no response in " + (now - requestMillis) + " ms");
-            return;
-        }
-        overdueDeadline = Math.max(overdueDeadline, scheduler.getLastStallEndMillis() + STALL_GRACE_MILLIS);
-        if (reading && now >= overdueDeadline) {
-            overdueDeadline = Scheduler.NEVER;
-            overdue = true;
-            manager.handleOverdue(this);
-        }
-        if (unsentBytes > CLOSE_UNSENT_BYTES || (unsentBytes > 0 && now - lastWrittenMillis > WRITE_TIMEOUT_MILLIS)) {
-            manager.closeConnection(this, true, "peer does not read");
-            return;
-        }
-        if (now >= acknowledgeDeadline) {
-            sendMessage(new Pong());
-        }
-        if (!reading) {
-            // The peer's unread frames expect responses too.
-            scheduleAcknowledgement();
-        }
-        livenessAlarm.wakeAt(acknowledgeDeadline);
-        if (reading) {
-            livenessAlarm.wakeAt(Math.min(overdueDeadline, responseDeadline));
+    private boolean isWriteBlocked() {
+        return unsentBytes > CLOSE_UNSENT_BYTES
+                || (unsentBytes > 0 && scheduler.getNow() - lastWrittenMillis > WRITE_TIMEOUT_MILLIS);
+    }
+
+    private void checkWriteProgress() {
+        if (isWriteBlocked()) {
+            close(true, "peer does not read: " + unsentBytes + " bytes are unsent");
         }
     }
 
@@ -459,6 +426,23 @@ public final class Connection {
         return cost;
     }
 
+    private final class LivenessListener implements Liveness.Listener {
+        @Override
+        public void onAcknowledgementDue() {
+            sendMessage(new Pong());
+        }
+
+        @Override
+        public void onOverdueChanged() {
+            owner.handleOverdueChanged(Connection.this);
+        }
+
+        @Override
+        public void onTimeout(long silenceMillis) {
+            close(true, "no response in " + silenceMillis + " ms");
+        }
+    }
+
     private final class InboundWorker implements FairQueue.Worker {
         private boolean streamNext;
 
@@ -476,7 +460,7 @@ public final class Connection {
             }
             QueuedMessage queued = messages.remove();
             addQueuedBytes(-queued.bytes);
-            return manager.handleMessage(Connection.this, queued.message);
+            return owner.handleMessage(Connection.this, queued.message);
         }
 
         private boolean hasMessage() {
@@ -484,7 +468,7 @@ public final class Connection {
         }
 
         private boolean hasStream() {
-            return !inboundStreams.isEmpty() && manager.isStorageAvailable();
+            return !inboundStreams.isEmpty() && owner.isStorageAvailable();
         }
     }
 

@@ -1,9 +1,16 @@
 package org.dunmore.weft.federation.peer;
 
+import org.dunmore.weft.federation.runtime.Scheduler;
+
 /** The delay of the path to one peer, from the round trips of TCP handshakes and of pings. */
 final class PathEstimator {
-    /** A peer with a shorter round trip is on this server's local network, unless site labels say otherwise. */
-    static final int LOCAL_ROUND_TRIP_MILLIS = 20;
+    /** A path with a shorter round trip is a LAN. */
+    static final int LAN_ROUND_TRIP_MILLIS = 5;
+    /** Within one site, so is a path with a shorter round trip than this. */
+    private static final int SITE_ROUND_TRIP_MILLIS = 20;
+
+    /** A queue varies, so this many similar pings in a row suggest a new route if they differ from the least round trip. */
+    private static final int STEADY_PING_COUNT = 3;
 
     private static final long LOCAL_PERIOD_MILLIS = 500;
     private static final long SHARED_PERIOD_MILLIS = 1000;
@@ -16,18 +23,90 @@ final class PathEstimator {
     private static final int MAX_QUEUE_DELAY_MILLIS = 8000;
     private static final long QUEUE_MEMORY_MILLIS = 40_000;
 
+    private boolean withinSite;
+    private long steadyPingMillis;
+    private int steadyPingCount;
+    private long lastQueuedMillis = Scheduler.DISTANT_PAST;
     private int roundTripMillis = -1;
     private int minRoundTripMillis = -1;
     private long queueDelayMillis;
     private long lastPingMillis;
 
+    void setWithinSite(boolean value) {
+        withinSite = value;
+    }
+
+    /** Before the first sample, only a path within the site counts as a LAN. */
+    boolean isWan() {
+        return withinSite
+                ? minRoundTripMillis >= SITE_ROUND_TRIP_MILLIS
+                : minRoundTripMillis < 0 || minRoundTripMillis >= LAN_ROUND_TRIP_MILLIS;
+    }
+
     /** {@code afterOutage} says that the route may have changed since the last sample. */
-    void recordRoundTrip(int millis, boolean afterOutage) {
-        boolean leftLocalNetwork = minRoundTripMillis < LOCAL_ROUND_TRIP_MILLIS
-                && millis >= LOCAL_ROUND_TRIP_MILLIS
-                && (afterOutage || millis >= 4 * LOCAL_ROUND_TRIP_MILLIS);
+    void recordRoundTrip(int millis, boolean afterOutage, long now) {
+        boolean leftSite = minRoundTripMillis < SITE_ROUND_TRIP_MILLIS
+                && millis >= SITE_ROUND_TRIP_MILLIS
+                && (afterOutage || millis >= 4 * SITE_ROUND_TRIP_MILLIS);
+        boolean newRoute = leftSite || (needsHandshakeSample() && isSimilar(millis, steadyPingMillis));
+        steadyPingCount = 0;
         roundTripMillis = millis;
-        minRoundTripMillis = minRoundTripMillis < 0 || leftLocalNetwork ? millis : Math.min(minRoundTripMillis, millis);
+        minRoundTripMillis = minRoundTripMillis < 0 || newRoute ? millis : Math.min(minRoundTripMillis, millis);
+        recordQueue(millis, now);
+    }
+
+    /** A ping includes the peer's own delay, and its answer can be sent early, so only a TCP handshake changes the route. */
+    void recordPong(long millis, long now) {
+        recordPing(millis, now);
+        recordQueue(millis, now);
+        if (Math.abs(millis - minRoundTripMillis) <= getQueueThresholdMillis()) {
+            steadyPingCount = 0;
+        } else {
+            steadyPingCount = isSimilar(millis, steadyPingMillis) ? steadyPingCount + 1 : 1;
+            steadyPingMillis = millis;
+        }
+    }
+
+    /** Ends the need for a handshake sample until further pings renew it. */
+    void discardPings() {
+        steadyPingCount = 0;
+    }
+
+    /** Returns whether the last ping did not match the least round trip. */
+    boolean isRouteInDoubt() {
+        return steadyPingCount > 0;
+    }
+
+    boolean needsHandshakeSample() {
+        return steadyPingCount >= STEADY_PING_COUNT;
+    }
+
+    long getLastQueuedMillis() {
+        return lastQueuedMillis;
+    }
+
+    /** Returns whether a handshake or a ping has waited in a queue within the last two periods. */
+    boolean hasRecentQueue(long now) {
+        return now - lastQueuedMillis < 2 * (SHARED_PERIOD_MILLIS + (long) PERIOD_ROUND_TRIPS * minRoundTripMillis);
+    }
+
+    /** Returns the longest round trip that does not yet extend timeouts. */
+    long getUncongestedRoundTripMillis() {
+        return 3L * minRoundTripMillis / 2;
+    }
+
+    private void recordQueue(long millis, long now) {
+        if (millis - minRoundTripMillis > getQueueThresholdMillis()) {
+            lastQueuedMillis = now;
+        }
+    }
+
+    private long getQueueThresholdMillis() {
+        return MIN_QUEUE_DELAY_MILLIS + minRoundTripMillis / 4L;
+    }
+
+    private static boolean isSimilar(long millis, long otherMillis) {
+        return Math.abs(millis - otherMillis) <= LAN_ROUND_TRIP_MILLIS + millis / 20;
     }
 
     /** A queue comes and goes as TCP probes for bandwidth, so the estimate rises at once and falls slowly. */
@@ -43,7 +122,7 @@ final class PathEstimator {
 
     /** Returns whether recent pings waited in a queue for a quarter of the round trip, which shows a full link. */
     boolean isSaturated(long now) {
-        return getQueueDelayMillis(now) > MIN_QUEUE_DELAY_MILLIS + minRoundTripMillis / 4;
+        return getQueueDelayMillis(now) > getQueueThresholdMillis();
     }
 
     /** Returns the latest round trip, or -1 before the first sample. */
@@ -56,10 +135,10 @@ final class PathEstimator {
         return minRoundTripMillis;
     }
 
-    /** Returns 0 for a local round trip, one more for each fourfold of it, and -1 before the first sample. */
+    /** Returns 0 below {@link #SITE_ROUND_TRIP_MILLIS}, one more for each fourfold of it, and -1 before the first sample. */
     int getDelayClass() {
         int delayClass = minRoundTripMillis < 0 ? -1 : 0;
-        for (long limit = LOCAL_ROUND_TRIP_MILLIS; limit <= minRoundTripMillis; limit *= 4) {
+        for (long limit = SITE_ROUND_TRIP_MILLIS; limit <= minRoundTripMillis; limit *= 4) {
             delayClass++;
         }
         return delayClass;

@@ -40,6 +40,7 @@ public final class Peer {
 
     final PathEstimator path = new PathEstimator();
     String reportedSiteName = "";
+    int dialCount;
     int failureCount;
 
     /** Whether TCP connected but TLS did not, as with a paused process. Then only TLS shows that it is back. */
@@ -50,6 +51,11 @@ public final class Peer {
     long reachableSinceMillis = Scheduler.DISTANT_PAST;
     private long recoveredMillis = Scheduler.DISTANT_PAST;
 
+    private long unreachableSinceMillis = Scheduler.DISTANT_PAST;
+    private long lastFailedAttemptMillis = Scheduler.DISTANT_PAST;
+
+    private List<String> seedAddresses = List.of();
+    private boolean reportsOwnSite;
     private boolean relayed;
     private int distanceClass = -1;
     private final String name;
@@ -60,6 +66,17 @@ public final class Peer {
         this.name = name;
         this.ownSite = ownSite;
         nameHash = new ByteReader(Sha256.hash(name.getBytes(UTF_8))).readLong();
+    }
+
+    /** Returns a peer outside the directory that stands for the unknown server at {@code address}. */
+    static Peer createSeedPlaceholder(String address) {
+        Peer peer = new Peer("seed/" + address, "");
+        peer.seedAddresses = List.of(address);
+        return peer;
+    }
+
+    boolean isSeedPlaceholder() {
+        return !seedAddresses.isEmpty();
     }
 
     public String getName() {
@@ -89,7 +106,7 @@ public final class Peer {
     }
 
     public List<String> getAddresses() {
-        return descriptor == null ? List.of() : descriptor.addresses();
+        return descriptor == null ? seedAddresses : descriptor.addresses();
     }
 
     /** Returns the peer's own addresses, or its relay address if its descriptor has none. */
@@ -106,6 +123,16 @@ public final class Peer {
     /** Returns whether there is no connection, and the last attempt failed or there is no address to try. */
     public boolean isUnreachable() {
         return connection == null && (failureCount > 0 || descriptor == null);
+    }
+
+    /** Returns when the first attempt of the latest series of failures began. */
+    public long getUnreachableSinceMillis() {
+        return unreachableSinceMillis;
+    }
+
+    /** Returns when the latest failed attempt began. */
+    public long getLastFailedAttemptMillis() {
+        return lastFailedAttemptMillis;
     }
 
     /** Returns when a dial last reached the peer. */
@@ -137,14 +164,20 @@ public final class Peer {
     public long getPeriodMillis() {
         return connection == null
                 ? path.getPeriodMillis(isShared(), Scheduler.NEVER)
-                : path.getPeriodMillis(isShared(), connection.lastHeardMillis) + connection.getCongestionMillis();
+                : path.getPeriodMillis(isShared(), connection.liveness.getLastHeardMillis())
+                        + connection.getCongestionMillis();
     }
 
     /** Returns whether the link to the peer was full at the last calls of {@link Connection#measureQueueDelay}. */
     public boolean isPathSaturated() {
         return connection != null
-                && (path.isSaturated(connection.lastHeardMillis)
+                && (path.isSaturated(connection.liveness.getLastHeardMillis())
                         || connection.getCongestionMillis() > path.getMinRoundTripMillis() + 100);
+    }
+
+    /** Returns whether a handshake or a ping has waited in a queue at or after {@code millis}. */
+    public boolean hasQueuedSince(long millis) {
+        return path.getLastQueuedMillis() >= millis;
     }
 
     /** Returns the peer's site label, else the name that it gives its site, else an empty string. Both are claims. */
@@ -152,7 +185,7 @@ public final class Peer {
         return descriptor == null || descriptor.site().isEmpty() ? reportedSiteName : descriptor.site();
     }
 
-    /** Returns 0 for a near peer, one more for each fourfold round trip, and -1 if the distance is unknown. */
+    /** Returns 0 within this site, else 1 below 20 ms and one more for each fourfold, and -1 if the distance is unknown. */
     public int getDistanceClass() {
         return distanceClass;
     }
@@ -162,14 +195,17 @@ public final class Peer {
         return getDistanceClass() > 0;
     }
 
-    /** Returns whether the measured round trip is that of a local network, whatever the sites. Little is then in flight. */
-    public boolean hasShortRoundTrip() {
-        return path.getRoundTripMillis() >= 0 && path.getRoundTripMillis() < PathEstimator.LOCAL_ROUND_TRIP_MILLIS;
+    /** Returns whether the path may be slow: its round trip is not that of a LAN, whatever the site labels. */
+    public boolean isOverWan() {
+        return path.isWan();
     }
 
-    /** Returns whether the peer is at another site and not known to have a short round trip, over which a second source wastes little. */
+    public boolean hasShortRoundTrip() {
+        return !isOverWan();
+    }
+
     public boolean hasLongRoundTrip() {
-        return isShared() && !hasShortRoundTrip();
+        return isOverWan();
     }
 
     public PeerStatus getStatus(long now) {
@@ -183,25 +219,30 @@ public final class Peer {
                 throttled ? evidence : "");
     }
 
-    /** Returns the longest round trip that does not yet indicate a queue. */
-    long getUncongestedRoundTripMillis() {
-        return 3L * path.getMinRoundTripMillis() / 2;
+    long getCongestionMillis() {
+        return connection == null ? 0 : connection.getCongestionMillis();
+    }
+
+    /** Records whether the peer gives its site the name that this server gives its own. */
+    void setReportsOwnSite(boolean value) {
+        reportsOwnSite = value;
+        updateDistance();
     }
 
     /** Records whether the latest connection runs through a relay. */
     public void setRelayed(boolean value) {
         relayed = value;
-        distanceClass = classifyDistance();
+        updateDistance();
     }
 
     void setDescriptor(Descriptor value) {
         descriptor = value;
-        distanceClass = classifyDistance();
+        updateDistance();
     }
 
-    void recordRoundTrip(int millis) {
-        path.recordRoundTrip(millis, failureCount > 0);
-        distanceClass = classifyDistance();
+    void recordRoundTrip(int millis, long now) {
+        path.recordRoundTrip(millis, failureCount > 0, now);
+        updateDistance();
     }
 
     void recordReached(long now) {
@@ -216,10 +257,17 @@ public final class Peer {
         handshakeFailed = false;
     }
 
-    void recordFailure(long wallMillis) {
+    void recordFailure(long attemptStartMillis, long wallMillis) {
+        lastFailedAttemptMillis = Math.max(lastFailedAttemptMillis, attemptStartMillis);
         if (failureCount++ == 0) {
+            unreachableSinceMillis = attemptStartMillis;
             failedSinceWallMillis = wallMillis;
         }
+    }
+
+    private void updateDistance() {
+        distanceClass = classifyDistance();
+        path.setWithinSite(distanceClass == 0);
     }
 
     private int classifyDistance() {
@@ -229,7 +277,13 @@ public final class Peer {
         if (labeled && site.equals(ownSite)) {
             return 0;
         }
-        return labeled ? 1 + Math.max(0, path.getDelayClass()) : path.getDelayClass();
+        int delayClass = path.getDelayClass();
+        if (!labeled
+                && delayClass <= 0
+                && (reportsOwnSite || path.getMinRoundTripMillis() < PathEstimator.LAN_ROUND_TRIP_MILLIS)) {
+            return delayClass;
+        }
+        return 1 + Math.max(0, delayClass);
     }
 
     @Override

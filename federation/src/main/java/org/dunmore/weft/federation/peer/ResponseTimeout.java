@@ -11,8 +11,8 @@ final class ResponseTimeout {
     private static final long MIN_OVERDUE_MILLIS = 1000;
     private static final long MIN_TIMEOUT_MILLIS = 2500;
     private static final long MAX_SLACK_MILLIS = 30_000;
-    /** Over a short round trip, a late response means a busy or paused peer, not a queue. */
-    private static final long MAX_LOCAL_SLACK_MILLIS = 3000;
+    /** On a LAN, a late response means a busy or paused peer, not a queue. */
+    private static final long MAX_LAN_SLACK_MILLIS = 3000;
 
     private static final int SLACK_FACTOR = 3;
     private static final long FIRST_CONGESTION_MILLIS = 1500;
@@ -26,7 +26,7 @@ final class ResponseTimeout {
     private static final long MAX_INITIAL_SLACK_MILLIS = 15_000;
     private static final long FAST_LINK_BYTES_PER_SECOND = 100_000;
 
-    private final Peer peer;
+    private final PathEstimator path;
     private final long openedMillis;
     private long initialSlackMillis;
     private long receivedBytes;
@@ -35,24 +35,24 @@ final class ResponseTimeout {
     private long lastLateMillis;
 
     /** {@code sideSize} is the number of other servers on the smaller side of a slow link. */
-    ResponseTimeout(Peer peer, int sideSize, long now) {
+    ResponseTimeout(PathEstimator path, int sideSize, long now) {
         initialSlackMillis = Math.min(MAX_INITIAL_SLACK_MILLIS, sideSize * INITIAL_SLACK_MILLIS_PER_SERVER);
-        this.peer = peer;
+        this.path = path;
         openedMillis = now;
-        recordLateness(peer.getRoundTripMillis(), now);
+        recordLateness(path.getRoundTripMillis(), now);
     }
 
     long getTimeoutMillis(long now) {
-        return MIN_TIMEOUT_MILLIS + 4L * peer.getRoundTripMillis() + getTotalSlackMillis(now);
+        return MIN_TIMEOUT_MILLIS + 4L * path.getRoundTripMillis() + getTotalSlackMillis(now);
     }
 
     /** Returns the time after which a response is overdue. The peer is then probably gone, but may only be slow. */
     long getOverdueMillis(long now) {
-        return MIN_OVERDUE_MILLIS + peer.getRoundTripMillis() + getTotalSlackMillis(now);
+        return MIN_OVERDUE_MILLIS + path.getRoundTripMillis() + getTotalSlackMillis(now);
     }
 
     private long getTotalSlackMillis(long now) {
-        long initialMillis = peer.hasShortRoundTrip() ? 0 : computeDecay(initialSlackMillis, now - openedMillis);
+        long initialMillis = path.isWan() ? computeDecay(initialSlackMillis, now - openedMillis) : 0;
         return Math.max(initialMillis, getSlackMillis(now));
     }
 
@@ -78,13 +78,11 @@ final class ResponseTimeout {
     }
 
     private void recordLateness(long roundTripMillis, long now) {
-        long lateMillis = roundTripMillis - peer.getUncongestedRoundTripMillis() - JITTER_MILLIS;
+        long lateMillis = roundTripMillis - path.getUncongestedRoundTripMillis() - JITTER_MILLIS;
         if (lateMillis > 0) {
             slackMillis = Math.max(
                     getSlackMillis(now),
-                    Math.min(
-                            peer.hasShortRoundTrip() ? MAX_LOCAL_SLACK_MILLIS : MAX_SLACK_MILLIS,
-                            SLACK_FACTOR * lateMillis));
+                    Math.min(path.isWan() ? MAX_SLACK_MILLIS : MAX_LAN_SLACK_MILLIS, SLACK_FACTOR * lateMillis));
             congestionMillis = Math.min(
                     slackMillis, CONGESTION_GROWTH_FACTOR * getCongestionMillis(now) + FIRST_CONGESTION_MILLIS);
             lastLateMillis = now;

@@ -34,7 +34,7 @@ public final class SendBatch {
         streams.add(stream);
         limitDelay(Math.min(
                 MAX_STREAM_DELAY_MILLIS,
-                connection.getPeer().getUncongestedRoundTripMillis() / BATCHES_PER_ROUND_TRIP));
+                connection.getPeer().path.getUncongestedRoundTripMillis() / BATCHES_PER_ROUND_TRIP));
     }
 
     /** Sends {@code message} within {@code maxDelayMillis}. The caller limits how many it adds in that time. */

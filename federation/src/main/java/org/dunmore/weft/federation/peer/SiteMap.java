@@ -15,6 +15,9 @@ public final class SiteMap {
     /** A transfer has left slow start after this many periods, and a pause of one period ends it. */
     private static final int SLOW_START_PERIODS = 2;
 
+    private static final long GAP_RATE_WINDOW_MILLIS = 4000;
+    private static final long GAP_RATE_LIFETIME_MILLIS = 60_000;
+
     private static final class Capacity {
         long rate = DEFAULT_RATE;
         RateMeter transfer = new RateMeter(0);
@@ -27,6 +30,9 @@ public final class SiteMap {
     private final Map<String, Capacity> capacities = new HashMap<>();
     private String ownSiteName;
     private int ownSiteSize = 1;
+    private long windowStartMillis = Scheduler.DISTANT_PAST;
+    private long windowBytes;
+    private long peakWindowBytes;
 
     SiteMap(String serverName) {
         this.serverName = serverName;
@@ -35,6 +41,7 @@ public final class SiteMap {
 
     /** Records bytes from {@code peer} behind which it has more, so that the link and not the source sets their rate. */
     public void recordGapBytes(Peer peer, int byteCount, long now) {
+        recordArrivalRate(byteCount, now);
         if (!peer.isShared()) {
             return;
         }
@@ -54,6 +61,26 @@ public final class SiteMap {
         if (capacity.transferPeakRate > capacity.rate || transferMillis >= SLOW_START_PERIODS * periodMillis) {
             capacity.rate = capacity.transferPeakRate;
         }
+    }
+
+    /** Returns the peak rate of the latest gap in bytes a second, or 0 if that is old. The link that it crossed is no slower. */
+    long getRecentGapRate(long now) {
+        return now - windowStartMillis < GAP_RATE_LIFETIME_MILLIS ? peakWindowBytes * 1000 / GAP_RATE_WINDOW_MILLIS : 0;
+    }
+
+    private void recordArrivalRate(int byteCount, long now) {
+        if (now - windowStartMillis >= GAP_RATE_WINDOW_MILLIS) {
+            peakWindowBytes = now - windowStartMillis < 2 * GAP_RATE_WINDOW_MILLIS ? peakWindowBytes : 0;
+            windowStartMillis = now;
+            windowBytes = 0;
+        }
+        windowBytes += byteCount;
+        peakWindowBytes = Math.max(peakWindowBytes, windowBytes);
+    }
+
+    /** Discards the rate of earlier gaps, which did not cross a link that has only now healed. */
+    void resetGapRate() {
+        windowStartMillis = Scheduler.DISTANT_PAST;
     }
 
     /** Returns 0 for a link of 8 Mbit/s or more from the site of {@code peer}, and one more for each quarter of that. */
@@ -86,6 +113,7 @@ public final class SiteMap {
         ownSiteName = serverName;
         ownSiteSize = 1;
         for (Peer peer : peers) {
+            peer.setReportsOwnSite(peer.reportedSiteName.equals(formerName));
             if (peer.getDistanceClass() == 0 && !peer.getName().equals(serverName)) {
                 ownSiteSize++;
                 Peer named = peer.isConnected() ? findPeer.apply(peer.reportedSiteName) : null;

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -77,19 +77,16 @@ final class HomeRelays {
             }
             if (!candidate.isUnreachable()) {
                 homeCount++;
-                peers.getDialer()
-                        .renewDemand(
-                                candidate,
-                                registeredLinks.isEmpty() ? Dialer.Demand.CONNECT : Dialer.Demand.LAZY_CONNECT);
+                peers.getPlanner()
+                        .requestConnection(
+                                candidate, registeredLinks.isEmpty() ? DialPriority.REQUIRED : DialPriority.LAZY);
                 RelayLink link = links.get(candidate.getName());
                 if (link != null && registeredLinks.add(link)) {
                     link.sendMessage(new RelayMessage.Register());
                 }
-            } else if (registeredLinks.isEmpty()) {
-                peers.getDialer()
-                        .renewDemand(candidate, probedCount++ < count ? Dialer.Demand.CONNECT : Dialer.Demand.PROBE);
-            } else if (probedCount++ < MAX_PROBED_COUNT) {
-                peers.getDialer().renewDemand(candidate, Dialer.Demand.RECHECK);
+            } else if (registeredLinks.isEmpty() || probedCount < MAX_PROBED_COUNT) {
+                boolean urgent = probedCount++ < count && registeredLinks.isEmpty();
+                peers.getPlanner().requestProbe(candidate, urgent ? DialPriority.REQUIRED : DialPriority.LAZY);
             }
         }
     }

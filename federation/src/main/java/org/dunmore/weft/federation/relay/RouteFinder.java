@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.TokenBucket;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -156,7 +156,7 @@ final class RouteFinder {
         candidates.stream()
                 .limit(HomeRelays.HOME_COUNT)
                 .filter(Peer::isUnreachable)
-                .forEach(candidate -> peers.getDialer().renewDemand(candidate, Dialer.Demand.PROBE));
+                .forEach(candidate -> peers.getPlanner().requestProbe(candidate, DialPriority.REQUIRED));
         Optional<Peer> next = candidates.stream()
                 .filter(candidate -> !candidate.isUnreachable())
                 .limit(MAX_DIALED_COUNT)
@@ -165,7 +165,7 @@ final class RouteFinder {
         if (next.isPresent()
                 && (dialCount < MAX_DIALED_COUNT ? dialBudget.firstDials : dialBudget.laterDials).tryAcquire(now)) {
             dialCount++;
-            peers.getDialer().renewDemand(next.get(), Dialer.Demand.CONNECT);
+            peers.getPlanner().requestConnection(next.get(), DialPriority.REQUIRED);
         }
     }
 

@@ -18,7 +18,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.Protocol;
-import org.dunmore.weft.federation.peer.Dialer;
+import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -90,7 +90,7 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
         boolean hasAddress = !caller.getAddresses().isEmpty();
         long delayMillis = 0;
         if (hasAddress) {
-            peers.getDialer().renewDemand(caller, Dialer.Demand.CONNECT);
+            peers.getPlanner().requestConnection(caller, DialPriority.REQUIRED);
             delayMillis = CALLBACK_TIMEOUT_MILLIS
                     + (long) CALLBACK_TIMEOUT_ROUND_TRIPS
                             * Math.max(

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ResponseTimeoutTest {
-    private final Peer peer = new Peer("east", "");
+    private final PathEstimator path = new PathEstimator();
 
     @Test
     void lateResponseExtendsTheTimeoutUntilItDecays() {
-        peer.recordRoundTrip(1);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
+        path.recordRoundTrip(1, false, 0);
+        ResponseTimeout timeout = new ResponseTimeout(path, 75, 0);
         timeout.recordResponse(ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS + 1, 1000);
         assertThat(timeout.getTimeoutMillis(1000)).isEqualTo(2504);
 
@@ -22,8 +22,8 @@ class ResponseTimeoutTest {
 
     @Test
     void onlyRepeatedLateResponsesIndicateCongestion() {
-        peer.recordRoundTrip(600);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 0, 0);
+        path.recordRoundTrip(600, false, 0);
+        ResponseTimeout timeout = new ResponseTimeout(path, 0, 0);
 
         timeout.recordResponse(8000, 8000);
         assertThat(timeout.getCongestionMillis(8000)).isEqualTo(1500);
@@ -35,8 +35,8 @@ class ResponseTimeoutTest {
 
     @Test
     void peerCannotExtendTheTimeoutWithoutLimit() {
-        peer.recordRoundTrip(600);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
+        path.recordRoundTrip(600, false, 0);
+        ResponseTimeout timeout = new ResponseTimeout(path, 75, 0);
 
         for (int round = 0; round < 20; round++) {
             timeout.recordResponse(timeout.getTimeoutMillis(0), 0);
@@ -46,9 +46,9 @@ class ResponseTimeoutTest {
     }
 
     @Test
-    void newDistantConnectionHasSlackUntilItIsFast() {
-        peer.recordRoundTrip(600);
-        ResponseTimeout timeout = new ResponseTimeout(peer, 75, 0);
+    void newWanConnectionHasSlackUntilItIsFast() {
+        path.recordRoundTrip(600, false, 0);
+        ResponseTimeout timeout = new ResponseTimeout(path, 75, 0);
         assertThat(timeout.getTimeoutMillis(2000)).isGreaterThan(15_000);
 
         timeout.recordFrame(1_000_000, 2000);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -37,6 +38,7 @@ public final class SimulatedServer {
     private String site = "";
     private boolean metered;
     private boolean behindNat;
+    private List<String> claimedAddresses = List.of();
     private boolean powered = true;
     private long clockSkewMillis;
     private int syncMillis = 2;
@@ -69,6 +71,11 @@ public final class SimulatedServer {
 
     public void setSite(String site) {
         this.site = site;
+    }
+
+    /** Lists the address of {@code other} in this server's descriptor too, from the next start on. */
+    public void claimAddress(SimulatedServer other) {
+        claimedAddresses = List.of(other.getAddress());
     }
 
     public void setMetered(boolean metered) {
@@ -147,7 +154,10 @@ public final class SimulatedServer {
     public void start() {
         requireStopped();
         NodeSettings settings = new NodeSettings(
-                behindNat ? List.of() : List.of(getAddress()),
+                behindNat
+                        ? List.of()
+                        : Stream.concat(Stream.of(getAddress()), claimedAddresses.stream())
+                                .toList(),
                 site,
                 metered,
                 getSeeds().stream().map(SimulatedServer::getAddress).toList());

@@ -111,6 +111,33 @@ class FalsePresenceTest {
                 () -> kicked + " lacks its kick");
     }
 
+    /** Each side has a hostile member, so no server sees an absent member on either. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 9})
+    void silentSidesConvergeThroughOnePair(int index) {
+        int siteSize = 12;
+        AttackFixture fixture = new AttackFixture(
+                1,
+                2 * siteSize,
+                List.of(
+                        new AttackFixture.Attacker(1, Behavior.WITHHOLD),
+                        new AttackFixture.Attacker(siteSize + 1, Behavior.WITHHOLD)));
+        Simulation simulation = fixture.simulation;
+        List<SimulatedServer> west = simulation.getServers().subList(0, siteSize);
+        List<SimulatedServer> east = simulation.getServers().subList(siteSize, 2 * siteSize);
+        fixture.startAttacks();
+        simulation.getNetwork().addLink(west, east, 10_000_000, 600, 0);
+        simulation.runFor(300_000);
+        simulation.getNetwork().cutGroups(west, east);
+        simulation.awaitResult(simulation.getUser(0).sendMessage(fixture.roomId));
+        simulation.awaitResult(simulation.getUser(siteSize).sendMessage(fixture.roomId));
+        simulation.runFor(200_000);
+
+        simulation.getNetwork().healNetwork(List.of(west.get(index)), List.of(east.get(index)));
+
+        simulation.awaitConvergence(fixture.roomId, fixture.getHonestServers());
+    }
+
     private static AttackFixture createFixture() {
         return new AttackFixture(1, LAST_INDEX + 1, List.of(new AttackFixture.Attacker(1, Behavior.WITHHOLD)));
     }

@@ -1,0 +1,279 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
+import org.dunmore.weft.federation.peer.UpkeepBudget.Share;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/**
+ * Decides when each peer is dialed (docs/connections.md). Nothing else dials. A caller repeats its request within
+ * {@link #LEASE_MILLIS} for as long as it has the need.
+ */
+public final class ConnectionPlanner {
+    public static final long LEASE_MILLIS = 3000;
+
+    /** Bounds the CPU time and sockets of the dials that the budget does not limit. */
+    private static final int UNBUDGETED_DIALS_PER_SECOND = 30;
+    /** A server that stored an event within this time is not idle, so the limit on idle traffic does not apply. */
+    private static final long ACTIVE_MILLIS = 3000;
+    /** Such a server retries a {@link DialPriority#GAP} on a LAN this many times as often. */
+    private static final int ACTIVE_GAP_FACTOR = 4;
+    /** If either end is metered, the retry intervals for a WAN are multiplied by this, and all urgent ones are equal. */
+    private static final int METERED_RETRY_FACTOR = 12;
+
+    private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
+    private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
+    private static final long POLL_MILLIS = 200;
+    private static final long MIN_PLAN_INTERVAL_MILLIS = 10;
+
+    /** Connects the planner to the rest of the node. */
+    interface Listener {
+        void onReachabilityChanged(Peer peer);
+
+        /** Reports a request for a peer whose descriptor the directory lacks. */
+        void onDescriptorMissing();
+
+        long getLastAppendMillis();
+    }
+
+    /** {@code waitRatio} is the time since the last dial, in retry intervals. */
+    private record Candidate(DialNeed need, DialPriority priority, double waitRatio) {}
+
+    private final Scheduler scheduler;
+    private final boolean metered;
+    private final SiteMap sites;
+    private final UplinkMonitor uplink;
+    private final Listener listener;
+    private final Dialer dialer;
+    private final UpkeepBudget budget;
+    private final TokenBucket unbudgetedDials =
+            new TokenBucket(UNBUDGETED_DIALS_PER_SECOND, 2 * UNBUDGETED_DIALS_PER_SECOND);
+    private final Alarm alarm;
+    private final Map<Peer, DialNeed> needs = new HashMap<>();
+    private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
+    private long lastHealMillis = Scheduler.DISTANT_PAST;
+
+    ConnectionPlanner(Scheduler scheduler, boolean metered, SiteMap sites, UplinkMonitor uplink, Listener listener) {
+        this.scheduler = scheduler;
+        this.metered = metered;
+        this.sites = sites;
+        this.uplink = uplink;
+        this.listener = listener;
+        dialer = new Dialer(scheduler, new DialListener());
+        budget = new UpkeepBudget(metered, uplink);
+        alarm = new Alarm(scheduler, this::planDials);
+    }
+
+    /** Requests an authenticated connection. If there is one, this keeps it from being closed as idle. */
+    public void requestConnection(Peer peer, DialPriority priority) {
+        if (peer.connection != null) {
+            peer.connection.markUsed();
+        } else {
+            DialNeed need = getNeed(peer);
+            renewLease(need, need.connections, priority);
+        }
+    }
+
+    /** Requests a TCP handshake without TLS, which shows whether the peer is reachable and measures the round trip. */
+    public void requestProbe(Peer peer, DialPriority priority) {
+        if (mayDial(peer)) {
+            DialNeed need = getNeed(peer);
+            renewLease(need, need.probes, priority);
+        }
+    }
+
+    Dialer getDialer() {
+        return dialer;
+    }
+
+    /** Records a new connection, and aborts the dials that would replace it. */
+    void recordConnected(Peer peer) {
+        cancelNeed(peer);
+        recordReached(peer);
+    }
+
+    /** Ends the requests for {@code peer} and its dials. */
+    void cancelNeed(Peer peer) {
+        dialer.abortDials(peer);
+        openNeeds.remove(getNeed(peer));
+    }
+
+    /** Delays the next dial of a peer whose connection just ended, by a random time so that one end dials first. */
+    void recordDisconnected(Peer peer) {
+        getNeed(peer).lastDialMillis = scheduler.getNow() - scheduler.drawRandom((int) POLL_MILLIS / 2);
+    }
+
+    void recordFailure(Peer peer, long attemptStartMillis) {
+        peer.recordFailure(attemptStartMillis, scheduler.getWallMillis());
+        if (peer.failureCount == 1) {
+            listener.onReachabilityChanged(peer);
+            alarm.wakeNow();
+        }
+    }
+
+    private static boolean mayDial(Peer peer) {
+        return !peer.isConnected() || peer.path.needsHandshakeSample();
+    }
+
+    private DialNeed getNeed(Peer peer) {
+        return needs.computeIfAbsent(peer, DialNeed::new);
+    }
+
+    private void renewLease(DialNeed need, DialNeed.Leases leases, DialPriority priority) {
+        long now = scheduler.getNow();
+        if (openNeeds.add(need) || !leases.hasLease(priority, now)) {
+            alarm.wakeNow();
+        }
+        leases.renewLease(priority, now + LEASE_MILLIS);
+    }
+
+    /** If {@code peer} was unreachable, a split may have healed, which outdates the failures of the other peers. */
+    private void recordReached(Peer peer) {
+        long now = scheduler.getNow();
+        if (peer.failureCount > 0) {
+            // On a saturated link, lost packets cause failures and recoveries all the time.
+            double factor = peer.isOverWan() ? Math.min(MAX_HEAL_INTERVAL_FACTOR, uplink.getSlowdown(now)) : 1;
+            uplink.recordRecovery(now);
+            if (now - lastHealMillis >= factor * MIN_HEAL_INTERVAL_MILLIS) {
+                lastHealMillis = now;
+                openNeeds.forEach(need -> need.failureOutdated = need.findPriority(now) != DialPriority.SEARCH);
+            }
+        }
+        getNeed(peer).failureOutdated = false;
+        peer.recordReached(now);
+        listener.onReachabilityChanged(peer);
+        alarm.wakeNow();
+    }
+
+    private void planDials() {
+        long now = scheduler.getNow();
+        List<Candidate> candidates = new ArrayList<>();
+        for (var iterator = openNeeds.iterator(); iterator.hasNext(); ) {
+            DialNeed need = iterator.next();
+            DialPriority priority = need.findPriority(now);
+            if (priority == null || !mayDial(need.peer)) {
+                iterator.remove();
+            } else {
+                double waitRatio = (double) (now - need.lastDialMillis) / getRetryMillis(need.peer, priority);
+                candidates.add(new Candidate(need, priority, waitRatio));
+            }
+        }
+        candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
+                .thenComparingDouble(candidate -> -candidate.waitRatio));
+        long nextMillis = Scheduler.NEVER;
+        for (Candidate candidate : candidates) {
+            nextMillis = Math.min(nextMillis, advanceNeed(candidate.need, candidate.priority, now));
+        }
+        alarm.wakeAt(Math.max(nextMillis, now + MIN_PLAN_INTERVAL_MILLIS));
+    }
+
+    /** Dials or secures if that is due, and returns when to call again. */
+    private long advanceNeed(DialNeed need, DialPriority priority, long now) {
+        Peer peer = need.peer;
+        if (peer.getDialAddresses().isEmpty()) {
+            listener.onDescriptorMissing();
+            return now + LEASE_MILLIS;
+        }
+        if (need.needsUrgentConnection(now) && !peer.isConnected()) {
+            dialer.secureDial(peer);
+        }
+        long dueMillis =
+                Math.max(need.lastDialMillis + getIntervalMillis(need, priority), peer.protocolFaults.getEndMillis());
+        if (now < dueMillis) {
+            return dueMillis;
+        }
+        boolean expectsQueue = peer.isOverWan() && uplink.getSlowdown(now) > 1;
+        boolean mayOverlap =
+                peer.failureCount > 0 && (!expectsQueue || need.failureOutdated || priority == DialPriority.GAP);
+        if (dialer.hasDial(peer, mayOverlap) || (!priority.isUrgent() && uplink.isHealStarting(now))) {
+            return now + POLL_MILLIS;
+        }
+        long timeoutMillis = Dialer.getTimeoutMillis(peer, expectsQueue)
+                + (peer.isOverWan() ? uplink.getMaxCongestionMillis(now) : 0);
+        Cost cost = need.isRetry()
+                ? getRetryCost(peer, priority, timeoutMillis, now)
+                : priority.isUrgent() ? null : getOptionalCost(need, now);
+        if (cost != null) {
+            dueMillis = budget.tryCharge(cost, now);
+        } else if (!unbudgetedDials.tryAcquire(now)) {
+            dueMillis = unbudgetedDials.getAvailableMillis(now);
+        }
+        if (now < dueMillis) {
+            return dueMillis;
+        }
+        need.lastDialMillis = now;
+        need.failureOutdated = false;
+        dialer.startDial(peer, timeoutMillis, cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
+        return now + Math.min(POLL_MILLIS, getRetryMillis(peer, priority));
+    }
+
+    private long getIntervalMillis(DialNeed need, DialPriority priority) {
+        if (need.isRetry()) {
+            return getRetryMillis(need.peer, priority);
+        }
+        return need.failureOutdated || need.peer.lastReachedMillis >= need.lastDialMillis ? 0 : POLL_MILLIS;
+    }
+
+    private long getRetryMillis(Peer peer, DialPriority priority) {
+        if (metered || peer.isMetered()) {
+            return METERED_RETRY_FACTOR * (priority.isUrgent() ? DialPriority.GAP : priority).getRetryMillis(true);
+        }
+        return (peer.handshakeFailed ? DialPriority.SEARCH : priority).getRetryMillis(peer.isOverWan());
+    }
+
+    private Cost getRetryCost(Peer peer, DialPriority priority, long timeoutMillis, long now) {
+        int bytes = UpkeepBudget.SYN_BYTES * (metered ? countSyns(timeoutMillis) : 1);
+        if (priority != DialPriority.GAP) {
+            return createCost(priority.isUrgent() ? Share.URGENT_RETRY : Share.SEARCH_RETRY, bytes, peer);
+        }
+        boolean active = !metered && !peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_MILLIS;
+        return new Cost(Share.URGENT_RETRY, active ? bytes / ACTIVE_GAP_FACTOR : bytes, 0);
+    }
+
+    private Cost getOptionalCost(DialNeed need, long now) {
+        DialPriority priority = need.connections.findPriority(now);
+        if (priority != null && need.peer.getMinRoundTripMillis() >= 0) {
+            Share share = priority == DialPriority.LAZY ? Share.LAZY_LINK : Share.AUDIT;
+            return createCost(share, UpkeepBudget.HANDSHAKE_BYTES, need.peer);
+        }
+        Share share = need.probes.hasLease(DialPriority.LAZY, now) ? Share.LAZY_LINK : Share.FIRST_PROBE;
+        return createCost(share, UpkeepBudget.PROBE_BYTES, need.peer);
+    }
+
+    private Cost createCost(Share share, int bytes, Peer peer) {
+        return new Cost(share, bytes, peer.isOverWan() ? bytes * sites.getOwnSiteSize() : 0);
+    }
+
+    /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */
+    private static int countSyns(long timeoutMillis) {
+        return Long.SIZE - Long.numberOfLeadingZeros(timeoutMillis / 1000 + 1);
+    }
+
+    private final class DialListener implements Dialer.Listener {
+        @Override
+        public void onAnswered(Peer peer, boolean handshakeCharged) {
+            long now = scheduler.getNow();
+            DialNeed need = getNeed(peer);
+            if (!peer.isConnected() && (peer.handshakeFailed || need.needsUrgentConnection(now) || handshakeCharged)) {
+                dialer.secureDial(peer);
+            }
+            if (!peer.handshakeFailed) {
+                need.probes.clearLeases();
+                recordReached(peer);
+            }
+        }
+
+        @Override
+        public void onFailed(Peer peer, long dialStartMillis) {
+            recordFailure(peer, dialStartMillis);
+        }
+    }
+}

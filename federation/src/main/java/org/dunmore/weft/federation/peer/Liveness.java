@@ -1,0 +1,189 @@
+package org.dunmore.weft.federation.peer;
+
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Ping;
+import org.dunmore.weft.federation.wire.Message.Pong;
+
+/** The response deadlines of one connection in both directions, and the times of its pings. */
+final class Liveness {
+    /** After a stall of its own, a server reads its sockets for this long before it closes a silent connection. */
+    private static final long STALL_GRACE_MILLIS = 800;
+
+    private static final long MAX_RESPONSE_MILLIS = 40_000;
+
+    /** Receives expired deadlines. */
+    interface Listener {
+        void onAcknowledgementDue();
+
+        void onOverdueChanged();
+
+        void onTimeout(long silenceMillis);
+    }
+
+    private final Scheduler scheduler;
+    private final PathEstimator path;
+    private final ResponseTimeout timeout;
+    private final Listener listener;
+    private final Alarm alarm;
+    private boolean stopped;
+    private boolean reading = true;
+    private boolean overdue;
+    private boolean awaitsPong;
+    private boolean heard;
+    private long lastHeardMillis;
+    private long lastPingMillis = Scheduler.DISTANT_PAST;
+    private long requestMillis;
+    private long responseDeadline = Scheduler.NEVER;
+    private long overdueDeadline = Scheduler.NEVER;
+    private long acknowledgeDeadline = Scheduler.NEVER;
+
+    Liveness(Scheduler scheduler, PathEstimator path, ResponseTimeout timeout, Listener listener) {
+        this.scheduler = scheduler;
+        this.path = path;
+        this.timeout = timeout;
+        this.listener = listener;
+        lastHeardMillis = scheduler.getNow();
+        alarm = new Alarm(scheduler, this::checkDeadlines);
+    }
+
+    boolean isOverdue() {
+        return overdue;
+    }
+
+    boolean awaitsResponse() {
+        return responseDeadline != Scheduler.NEVER;
+    }
+
+    /** Returns whether any byte has arrived, which shows that the peer uses the connection. */
+    boolean hasHeardPeer() {
+        return heard;
+    }
+
+    /** Returns when bytes last arrived, or else when the connection opened. */
+    long getLastHeardMillis() {
+        return lastHeardMillis;
+    }
+
+    long getLastPingMillis() {
+        return lastPingMillis;
+    }
+
+    long getCongestionMillis() {
+        return timeout.getCongestionMillis(scheduler.getNow());
+    }
+
+    /** If the peer has been silent since a ping of two round trips ago, records that ping's age and returns true. */
+    boolean recordUnansweredPing() {
+        long now = scheduler.getNow();
+        long roundTripMillis = path.getRoundTripMillis();
+        boolean unanswered = awaitsPong
+                && lastHeardMillis < lastPingMillis + roundTripMillis
+                && now - lastPingMillis > 2 * roundTripMillis;
+        if (unanswered) {
+            path.recordPing(now - lastPingMillis, now);
+        }
+        return unanswered;
+    }
+
+    void recordSent(Message message) {
+        long now = scheduler.getNow();
+        if (message instanceof Ping) {
+            lastPingMillis = now;
+            awaitsPong = true;
+        }
+        acknowledgeDeadline = Scheduler.NEVER;
+        if (!(message instanceof Pong) && !awaitsResponse()) {
+            requestMillis = now;
+            responseDeadline = now + timeout.getTimeoutMillis(now);
+            overdueDeadline = now + timeout.getOverdueMillis(now);
+            alarm.wakeAt(overdueDeadline);
+        }
+    }
+
+    void recordReceived(Message message, int frameBytes) {
+        timeout.recordFrame(frameBytes, scheduler.getNow());
+        recordHeard();
+        if (!(message instanceof Pong pong)) {
+            scheduleAcknowledgement();
+        } else if (pong.immediate() && awaitsPong) {
+            awaitsPong = false;
+            if (!scheduler.hasStalledSince(lastPingMillis)) {
+                path.recordPong(lastHeardMillis - lastPingMillis, lastHeardMillis);
+            }
+        }
+    }
+
+    void recordPartialFrame() {
+        recordHeard();
+        scheduleAcknowledgement();
+    }
+
+    /** While this server does not read, the peer's responses have no deadline. */
+    void setReading(boolean value) {
+        reading = value;
+        clearResponseDeadlines();
+        alarm.wakeNow();
+    }
+
+    void stopTimers() {
+        stopped = true;
+    }
+
+    private void recordHeard() {
+        heard = true;
+        lastHeardMillis = scheduler.getNow();
+        if (awaitsResponse() && !scheduler.hasStalledSince(requestMillis)) {
+            timeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
+        }
+        clearResponseDeadlines();
+    }
+
+    private void clearResponseDeadlines() {
+        responseDeadline = Scheduler.NEVER;
+        overdueDeadline = Scheduler.NEVER;
+        if (overdue) {
+            overdue = false;
+            listener.onOverdueChanged();
+        }
+    }
+
+    private void scheduleAcknowledgement() {
+        if (acknowledgeDeadline == Scheduler.NEVER) {
+            acknowledgeDeadline = scheduler.getNow() + ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS;
+            alarm.wakeAt(acknowledgeDeadline);
+        }
+    }
+
+    private void checkDeadlines() {
+        if (stopped) {
+            return;
+        }
+        long now = scheduler.getNow();
+        long graceEndMillis = scheduler.getLastStallEndMillis() + STALL_GRACE_MILLIS;
+        if (now >= responseDeadline && responseDeadline - requestMillis < MAX_RESPONSE_MILLIS) {
+            responseDeadline = Math.max(responseDeadline, graceEndMillis);
+        }
+        if (reading && now >= responseDeadline) {
+            listener.onTimeout(now - requestMillis);
+            return;
+        }
+        overdueDeadline = Math.max(overdueDeadline, graceEndMillis);
+        if (reading && now >= overdueDeadline) {
+            overdueDeadline = Scheduler.NEVER;
+            overdue = true;
+            listener.onOverdueChanged();
+        }
+        if (now >= acknowledgeDeadline) {
+            listener.onAcknowledgementDue();
+        }
+        if (reading) {
+            alarm.wakeAt(Math.min(overdueDeadline, responseDeadline));
+        } else {
+            // The peer's unread frames expect responses too.
+            scheduleAcknowledgement();
+        }
+        alarm.wakeAt(acknowledgeDeadline);
+    }
+}

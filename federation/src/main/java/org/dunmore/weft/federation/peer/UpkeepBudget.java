@@ -1,0 +1,88 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** The bytes that dials may cost this server, and its whole site on WAN links (docs/connections.md#the-budget). */
+final class UpkeepBudget {
+    static final int SYN_BYTES = 60;
+    /** An answered probe has four packets. */
+    static final int PROBE_BYTES = 4 * SYN_BYTES;
+
+    static final int HANDSHAKE_BYTES = 3000;
+
+    /** Retries continue in an idle split: 4.8 of the permitted 8 kbit/s, or 240 of a metered server's 300 bit/s. */
+    private static final int METERED_DIVISOR = 20;
+
+    /** An account without a waiting dial accrues credit for at most this long. */
+    private static final long ACCRUAL_MILLIS = 500;
+
+    /** A reserved part of the budget, so that no kind of dial starves another. */
+    enum Share {
+        URGENT_RETRY(360, 4000, Integer.MAX_VALUE),
+        SEARCH_RETRY(240, 3000, 8),
+        FIRST_PROBE(7200, 50_000, 1),
+        LAZY_LINK(6000, 100_000, 1),
+        AUDIT(500, 3000, 8);
+
+        private final int serverBytesPerSecond;
+        private final int siteBytesPerSecond;
+        /** The share keeps its full site rate up to this {@link UplinkMonitor#getSlowdown}. */
+        private final int toleratedSlowdown;
+
+        Share(int serverBytesPerSecond, int siteBytesPerSecond, int toleratedSlowdown) {
+            this.serverBytesPerSecond = serverBytesPerSecond;
+            this.siteBytesPerSecond = siteBytesPerSecond;
+            this.toleratedSlowdown = toleratedSlowdown;
+        }
+    }
+
+    /** What a dial costs this server, and what it costs the site's links if each server of the site makes one. */
+    record Cost(Share share, int serverBytes, int siteBytes) {}
+
+    /** The site's part is paid before a dial, from credit that accrues while it waits. Otherwise all would dial at once. */
+    private static final class Account {
+        final TokenBucket server;
+        double siteCreditBytes;
+        long accruedMillis = Scheduler.DISTANT_PAST;
+
+        Account(int serverBytesPerSecond) {
+            server = new TokenBucket(serverBytesPerSecond, serverBytesPerSecond);
+        }
+    }
+
+    private final Map<Share, Account> accounts = new EnumMap<>(Share.class);
+    private final boolean metered;
+    private final UplinkMonitor uplink;
+
+    UpkeepBudget(boolean metered, UplinkMonitor uplink) {
+        this.metered = metered;
+        this.uplink = uplink;
+    }
+
+    /** Charges {@code cost} and returns {@code now}, or else returns the later time at which to call again. */
+    long tryCharge(Cost cost, long now) {
+        Share share = cost.share;
+        Account account = accounts.computeIfAbsent(
+                share, _ -> new Account(share.serverBytesPerSecond / (metered ? METERED_DIVISOR : 1)));
+        if (account.siteCreditBytes < cost.siteBytes) {
+            double bytesPerMilli =
+                    share.siteBytesPerSecond / Math.max(1, uplink.getSlowdown(now) / share.toleratedSlowdown) / 1000;
+            account.siteCreditBytes += bytesPerMilli * Math.min(ACCRUAL_MILLIS, now - account.accruedMillis);
+            account.accruedMillis = now;
+            if (account.siteCreditBytes < cost.siteBytes) {
+                return now
+                        + Math.clamp(
+                                (long) ((cost.siteBytes - account.siteCreditBytes) / bytesPerMilli), 1, ACCRUAL_MILLIS);
+            }
+        }
+        long availableMillis = account.server.getAvailableMillis(now);
+        if (availableMillis == now) {
+            account.server.spendTokens(now, cost.serverBytes);
+            account.siteCreditBytes -= cost.siteBytes;
+        }
+        return availableMillis;
+    }
+}

@@ -1,0 +1,119 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.Collection;
+import java.util.function.LongSupplier;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** Decides how far optional dials yield to a heal or to a saturated WAN link (docs/connections.md#yielding). */
+final class UplinkMonitor {
+    /** After the first recovery of an episode, the urgent dials have this long to connect and start their gaps. */
+    private static final long RECOVERY_YIELD_MILLIS = 3000;
+    /** Recoveries, or signs of saturation, that are at most this far apart belong to one episode. */
+    private static final long EPISODE_GAP_MILLIS = 30_000;
+
+    private static final long RECONNECTION_MILLIS = 20_000;
+    private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
+    private static final long MAX_CONGESTION_MILLIS = 1000;
+    private static final long SAMPLE_INTERVAL_MILLIS = 100;
+
+    private static final int MAX_HEAL_SLOWDOWN = 1024;
+    private static final int MAX_SLOWDOWN = 32;
+    private static final long DOUBLING_MILLIS = 1200;
+    /** A gap that arrives more slowly than this, in bytes a second, does not raise the budget. */
+    private static final int SLOW_LINK_RATE = 50_000;
+    /** One that arrives faster by this much restores the whole budget. */
+    private static final double FULL_BUDGET_GAP_RATE = 250_000;
+
+    private final Collection<Peer> peers;
+    private final SiteMap sites;
+    private final LongSupplier lastBulkMillis;
+    private long firstRecoveryMillis = Scheduler.DISTANT_PAST;
+    private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
+    private long firstSaturatedMillis = Scheduler.DISTANT_PAST;
+    private long lastSaturatedMillis = Scheduler.DISTANT_PAST;
+    private long sampledMillis = Scheduler.DISTANT_PAST;
+    private long maxCongestionMillis;
+
+    /** {@code peers} is a view of all peers. {@code lastBulkMillis} gives when part of a large gap was last stored. */
+    UplinkMonitor(Collection<Peer> peers, SiteMap sites, LongSupplier lastBulkMillis) {
+        this.peers = peers;
+        this.sites = sites;
+        this.lastBulkMillis = lastBulkMillis;
+    }
+
+    /** Records that an unreachable peer has answered. */
+    void recordRecovery(long now) {
+        if (now - lastRecoveryMillis > EPISODE_GAP_MILLIS) {
+            firstRecoveryMillis = now;
+            sites.resetGapRate();
+        }
+        lastRecoveryMillis = now;
+    }
+
+    /** Returns whether rooms are reconnecting or a gap is arriving. */
+    boolean isHealing(long now) {
+        return now - lastRecoveryMillis <= RECONNECTION_MILLIS || isReceivingGap(now);
+    }
+
+    /** Returns whether a heal has only just begun, so that no optional dial may start. */
+    boolean isHealStarting(long now) {
+        return now - firstRecoveryMillis < RECOVERY_YIELD_MILLIS;
+    }
+
+    /**
+     * Returns by how much the site's budget is divided. A link that has healed or is saturated may be very slow, so the
+     * budget restarts low and doubles, as TCP's window does. A gap that arrives fast shows that the link is not slow.
+     */
+    double getSlowdown(long now) {
+        samplePeers(now);
+        // Any two peers can feign saturation, but only stored events show a gap.
+        boolean competesWithHeal = now - Math.max(firstRecoveryMillis, firstSaturatedMillis) <= 2 * RECONNECTION_MILLIS
+                || isReceivingGap(now);
+        long restartMillis = Math.max(
+                Math.max(firstRecoveryMillis, lastSaturatedMillis),
+                lastBulkMillis.getAsLong() + MAX_BULK_PAUSE_MILLIS / 2);
+        long doublingCount = Math.max(0, now - restartMillis) / DOUBLING_MILLIS;
+        int slowdown =
+                (competesWithHeal ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN) >> Math.min(doublingCount, Integer.SIZE - 1);
+        return Math.max(
+                1,
+                Math.min(slowdown, FULL_BUDGET_GAP_RATE / Math.max(1, sites.getRecentGapRate(now) - SLOW_LINK_RATE)));
+    }
+
+    /** Returns the highest {@link Connection#getCongestionMillis} over a WAN link, which one peer can inflate. */
+    long getMaxCongestionMillis(long now) {
+        samplePeers(now);
+        return maxCongestionMillis;
+    }
+
+    private boolean isReceivingGap(long now) {
+        return now - lastBulkMillis.getAsLong() <= MAX_BULK_PAUSE_MILLIS;
+    }
+
+    private void samplePeers(long now) {
+        if (now - sampledMillis < SAMPLE_INTERVAL_MILLIS) {
+            return;
+        }
+        sampledMillis = now;
+        int saturatedPeerCount = 0;
+        maxCongestionMillis = 0;
+        for (Peer peer : peers) {
+            if (peer.isOverWan()) {
+                saturatedPeerCount += showsSaturation(peer, now) ? 1 : 0;
+                maxCongestionMillis = Math.max(maxCongestionMillis, peer.getCongestionMillis());
+            }
+        }
+        // One peer can be late by itself, so it counts alone only early in a heal.
+        if (saturatedPeerCount > (now - firstRecoveryMillis <= RECONNECTION_MILLIS ? 0 : 1)) {
+            if (now - lastSaturatedMillis > EPISODE_GAP_MILLIS) {
+                firstSaturatedMillis = now;
+            }
+            lastSaturatedMillis = now;
+        }
+    }
+
+    private static boolean showsSaturation(Peer peer, long now) {
+        boolean failedAgain = peer.failureCount > 0 && now - peer.getRecoveredMillis() < RECONNECTION_MILLIS;
+        return failedAgain || peer.path.hasRecentQueue(now) || peer.getCongestionMillis() > MAX_CONGESTION_MILLIS;
+    }
+}
