@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUpInterceptor implements Router.Interceptor {
     private static final long WAIT_TIMEOUT_MILLIS = 10_000;
     private static final long RETRY_AFTER_MILLIS = 1000;
+    private static final String ANONYMOUS_USER_ID = "";
     private static final int MAX_WAITING_REQUESTS_PER_USER = 256;
 
     private final ServerContext context;
@@ -43,7 +44,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
         }
         if (!ready && recovering && isEndpoint(request, "register")) {
             // Only the rooms' history shows that a name belongs to a user whose account was lost.
-            throw createCatchingUpError();
+            return awaitReady(null, ANONYMOUS_USER_ID).thenCompose(_ -> handler.handleRequest(request));
         }
         RoomId roomId = findRoomId(request);
         if (roomId == null && !dependsOnAllRooms(request)) {
