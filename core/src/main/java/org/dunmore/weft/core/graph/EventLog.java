@@ -98,12 +98,12 @@ final class EventLog {
         }
     }
 
-    void appendRow(NewRow row, int[] parentPositions, Branch branch, boolean cutPoint) {
+    void appendRow(NewRow row, int[] parentPositions, Branch branch, boolean cutPoint, boolean flat) {
         PackedBody body = row.entry().packedBody();
         if (body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES) {
             texts.storeLongText(length, body);
         }
-        tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint));
+        tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint, flat));
         if (row.entry().signature() != null) {
             retainRow(length - 1);
         }

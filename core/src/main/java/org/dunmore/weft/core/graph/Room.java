@@ -7,12 +7,10 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
-import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
@@ -75,7 +73,7 @@ public final class Room {
         return log.getLength();
     }
 
-    /** Returns a position from which on every message but a redaction has a plain {@link ContentForm}. */
+    /** Returns a position from which on every message is without a nested object. */
     public int getStructuredEndPosition() {
         return structuredEndPosition;
     }
@@ -261,14 +259,12 @@ public final class Room {
         int position = getLength();
         int[] parentPositions = registry.caches.rowWriter().listParentPositions(row);
         Branch branch = chains.assignBranch(row, parentPositions, position, appendedCount, log);
-        log.appendRow(row, parentPositions, branch, cutPoint);
+        PackedBody body = row.entry().packedBody();
+        boolean flat = FlatContent.isFlat(body);
+        log.appendRow(row, parentPositions, branch, cutPoint, flat);
         chains.extendBranch(branch, row.id(), row.entry().sequence(), parentPositions, position);
         idIndex.addEvent(row.id(), position);
-        PackedBody body = row.entry().packedBody();
-        if (body.form() == ContentForm.VERBATIM
-                && !body.isState()
-                && !body.isMerge()
-                && !body.type().equals(EventTypes.REDACTION)) {
+        if (!flat && !body.isState() && !body.isMerge()) {
             structuredEndPosition = position + 1;
         }
         if (getLength() % IdIndex.GENERATION_SIZE == 0) {

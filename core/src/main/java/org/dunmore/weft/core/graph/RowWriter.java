@@ -29,7 +29,8 @@ final class RowWriter {
     }
 
     /** Returns a buffer that holds the row until the next call. */
-    ByteWriter encodeRow(NewRow newRow, int[] parentPositions, int position, Branch branch, boolean cutPoint) {
+    ByteWriter encodeRow(
+            NewRow newRow, int[] parentPositions, int position, Branch branch, boolean cutPoint, boolean flat) {
         Pack.Entry entry = newRow.entry();
         PackedBody body = entry.packedBody();
         byte[] signature = entry.signature();
@@ -73,7 +74,7 @@ final class RowWriter {
         if (stateKey != null) {
             row.writeString(stateKey);
         }
-        writeContentHeader(entry.format(), body);
+        writeContentHeader(entry.format(), body, flat);
         if (textInBlock) {
             row.writeVarint(newRow.blockPosition()).writeVarint(body.textOffset());
         } else if (!longText) {
@@ -90,17 +91,18 @@ final class RowWriter {
         row.writeByte((fields[0] & ~(StoredEvent.LONG_TEXT | StoredEvent.TEXT_IN_BLOCK))
                 | (longText ? StoredEvent.LONG_TEXT : 0));
         row.writeBytes(fields, 1, fields.length - 1);
-        writeContentHeader(event.getFormat(), erasedBody);
+        writeContentHeader(event.getFormat(), erasedBody, false);
         if (!longText) {
             erasedBody.writeText(row);
         }
         return row;
     }
 
-    private void writeContentHeader(int format, PackedBody body) {
+    private void writeContentHeader(int format, PackedBody body, boolean flat) {
         Erasure erasure = body.erasure();
         row.writeByte(body.form().getNumber()
                 | (format == Event.CURRENT_FORMAT ? StoredEvent.CURRENT_FORMAT : 0)
+                | (flat ? StoredEvent.FLAT : 0)
                 | (erasure != null ? StoredEvent.ERASED : 0));
         if (erasure != null) {
             erasure.write(row);

@@ -32,6 +32,9 @@ public final class StoredEvent {
     /** Another bit of that byte. An {@link Erasure} follows the byte, and the text is the remnant. */
     static final int ERASED = 64;
 
+    /** Another bit of that byte, for {@link FlatContent#isFlat}. Rows of data format 3 never have it. */
+    static final int FLAT = 32;
+
     // Offsets of the fixed-size fields. RowWriter defines the whole layout.
     static final int ID_OFFSET = 1;
     static final int BRANCH_OFFSET = ID_OFFSET + EventId.BYTES;
@@ -181,17 +184,7 @@ public final class StoredEvent {
 
     /** Returns true only for an {@code m.room.message} whose content is not erased and has no nested object. */
     public boolean isFlatMessage() {
-        if (!hasFlag(MESSAGE_TYPE)) {
-            return false;
-        }
-        PackedBody body = getPackedBody();
-        byte[] buffer = body.buffer();
-        int endOffset = body.textOffset() + body.textLength();
-        int index = body.textOffset() + (body.form() == ContentForm.VERBATIM ? 1 : 0);
-        while (index < endOffset && buffer[index] != '{') {
-            index++;
-        }
-        return index >= endOffset && body.erasure() == null;
+        return hasFlag(MESSAGE_TYPE) && (skipToContent().readByte() & FLAT) != 0;
     }
 
     public EventBody getBody() {
@@ -205,7 +198,7 @@ public final class StoredEvent {
         String type = readType(reader);
         String stateKey = isState() ? reader.readTrustedString() : null;
         int contentFlags = reader.readByte();
-        ContentForm form = ContentForm.fromNumber(contentFlags & ~(CURRENT_FORMAT | ERASED));
+        ContentForm form = ContentForm.fromNumber(contentFlags & ~(CURRENT_FORMAT | ERASED | FLAT));
         Erasure erasure = (contentFlags & ERASED) != 0 ? Erasure.read(reader) : null;
         int textLength = reader.readVarint();
         byte[] buffer = data;

@@ -88,7 +88,7 @@ public final class RelationIndex {
         }
     }
 
-    /** Returns whether the room has no known relation, and its unindexed messages all came with a plain content form. */
+    /** Returns whether the room has no known relation, and its unindexed messages have no nested object. */
     public boolean isPlainRoom() {
         return !hasRelations && indexedLength >= room.getStructuredEndPosition();
     }
@@ -153,6 +153,9 @@ public final class RelationIndex {
         int sliceEnd = Math.min(endPosition, indexedLength + SLICE_EVENT_COUNT);
         for (int byteCount = 0; indexedLength < sliceEnd && byteCount < SLICE_CONTENT_BYTES; indexedLength++) {
             StoredEvent event = room.getEvent(indexedLength);
+            if (event.isFlatMessage()) {
+                continue;
+            }
             EventBody body = event.getBody();
             byteCount += body.content().length;
             Relation relation = event.isAccepted() ? Relation.fromBody(body) : null;
