@@ -17,6 +17,11 @@ final class CollectionPolicy {
     /** Replaces that interval until a first pause is known, so that a start has no early collection. */
     private static final long FIRST_INTERVAL_NANOS = 20_000_000_000L;
 
+    /** The growth beyond the initial heap that a catch-up may cause without a collection. A gap of 200,000 events needs less. */
+    static final long CATCH_UP_RESERVE_BYTES = 16 << 20;
+
+    private final long catchUpTotalBytes;
+    private long catchUpEndNanos;
     private long acceptedTotalBytes;
     private long liveBytes;
     private long lastUsedBytes;
@@ -28,6 +33,8 @@ final class CollectionPolicy {
 
     CollectionPolicy(long totalBytes, long nowNanos) {
         acceptedTotalBytes = totalBytes;
+        catchUpTotalBytes = totalBytes + CATCH_UP_RESERVE_BYTES;
+        catchUpEndNanos = nowNanos;
         earliestNanos = nowNanos + FIRST_INTERVAL_NANOS;
     }
 
@@ -37,13 +44,16 @@ final class CollectionPolicy {
             retainedBytes = usedBytes;
         }
         lastUsedBytes = usedBytes;
+        if (nowNanos - catchUpEndNanos < 0) {
+            return totalBytes > Math.max(acceptedTotalBytes, catchUpTotalBytes);
+        }
         return totalBytes > acceptedTotalBytes
                 || (retainedBytes - liveBytes >= MIN_RECLAIMABLE_BYTES && nowNanos - earliestNanos >= 0);
     }
 
-    /** Postpones early collections. The caller repeats it several times a second while a gap arrives. */
+    /** Postpones collections. The caller repeats it several times a second while a gap arrives. */
     void recordCatchUp(long nowNanos) {
-        earliestNanos += Math.max(0, nowNanos + CATCH_UP_DELAY_NANOS - earliestNanos);
+        catchUpEndNanos = nowNanos + CATCH_UP_DELAY_NANOS;
     }
 
     void recordCollection(long totalBytes, long usedBytes, long startNanos, long endNanos) {

@@ -46,6 +46,17 @@ class CollectionPolicyTest {
     }
 
     @Test
+    void catchUpMayGrowIntoTheReserveUntilItEnds() {
+        policy.recordCatchUp(0);
+        long limitBytes = TOTAL_BYTES + CollectionPolicy.CATCH_UP_RESERVE_BYTES;
+        assertThat(policy.isCollectionDue(limitBytes, 90 * MIB, PAUSE_NANOS)).isFalse();
+        assertThat(policy.isCollectionDue(limitBytes + 1, 90 * MIB, PAUSE_NANOS))
+                .isTrue();
+        assertThat(policy.isCollectionDue(limitBytes, 90 * MIB, CollectionPolicy.CATCH_UP_DELAY_NANOS))
+                .isTrue();
+    }
+
+    @Test
     void garbageInEdenCausesNoCollection() {
         sampleYoungCollection(35 * MIB, PAUSE_NANOS);
         assertThat(policy.isCollectionDue(TOTAL_BYTES, 60 * MIB, 10 * EARLIEST_NANOS))
