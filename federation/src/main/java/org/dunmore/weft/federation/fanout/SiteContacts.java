@@ -3,11 +3,12 @@ package org.dunmore.weft.federation.fanout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.dunmore.weft.federation.wire.Message.Announce;
 
 /**
  * Gives the top members of a site lazy links to those of every other site while a room may have a large gap. The
@@ -37,10 +38,10 @@ final class SiteContacts {
     }
 
     /**
-     * Dials the contacts that have missed a large part of this server's log, and all if {@code pendingCount} shows a
-     * large gap. Returns whether any is linked.
+     * Dials the contacts that have missed a large part of this server's log, and all if {@code largeGapPending}.
+     * Returns whether any is linked.
      */
-    boolean updateContacts(List<List<Peer>> sites, int siteRank, int roomLength, int pendingCount, long now) {
+    boolean updateContacts(List<List<Peer>> sites, int siteRank, Room room, boolean largeGapPending, long now) {
         Map<Peer, Contact> formerContacts = contacts;
         contacts = new HashMap<>();
         if (sites.size() > MAX_SITE_COUNT) {
@@ -54,11 +55,10 @@ final class SiteContacts {
                 Contact contact = formerContacts.get(peer);
                 if (contact == null || peer.isConnected()) {
                     contact = contact == null ? new Contact() : contact;
-                    contact.lengthWhenConnected = roomLength;
+                    contact.lengthWhenConnected = room.getLength();
                 }
                 contacts.put(peer, contact);
-                if (Math.max(pendingCount, roomLength - contact.lengthWhenConnected)
-                        >= Announce.LARGE_GAP_EVENT_COUNT) {
+                if (largeGapPending || GapSize.isLarge(room, contact.lengthWhenConnected)) {
                     contact.leaseEndMillis = now + LEASE_MILLIS;
                     planner.requestConnection(peer, DialPriority.GAP);
                 }

@@ -88,7 +88,7 @@ final class LinkAdvertiser {
         }
         long dueMillis = lastBacklogMillis + 2 * peer.getPeriodMillis();
         if (now < dueMillis
-                && expectedLength - sentExpectedLength < Announce.LARGE_GAP_EVENT_COUNT
+                && expectedLength - sentExpectedLength < GapSize.LARGE_BYTES / GapSize.TYPICAL_EVENT_BYTES
                 && sentExpectedLength > 0) {
             return dueMillis;
         }

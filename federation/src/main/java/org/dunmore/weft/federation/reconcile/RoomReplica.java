@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -128,6 +129,10 @@ public final class RoomReplica {
         return getPendingEventCount(null);
     }
 
+    public boolean isLargeGapPending() {
+        return (long) getPendingEventCount() * fetcher.getScheduler().getEventBytes() >= GapSize.LARGE_BYTES;
+    }
+
     /** Returns the streams through which events are on their way. */
     public List<SourceStatus> getSourceStatuses() {
         return inboundStreams.stream()
@@ -154,7 +159,7 @@ public final class RoomReplica {
     }
 
     /** Returns whether a link other than {@code excludedLink} claims that a large gap is on its way. */
-    boolean isGapReported(@Nullable RoomLink excludedLink) {
+    public boolean isGapReported(@Nullable RoomLink excludedLink) {
         for (InboundStream stream : inboundStreams) {
             if (!stream.link.equals(excludedLink) && stream.link.reportsGap()) {
                 return true;
