@@ -120,6 +120,8 @@ export function launchBrowser() {
       "--disable-gpu",
       "--disable-quic",
       "--no-proxy-server",
+      "--use-fake-device-for-media-stream",
+      "--use-fake-ui-for-media-stream",
       "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
     ],
   });

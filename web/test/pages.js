@@ -46,7 +46,8 @@ class Pages {
     );
     context.on(
       "request",
-      (request) => request.url().startsWith(link.url) || this.problems.push(`request to ${request.url()}`),
+      (request) =>
+        new URL(request.url()).origin === new URL(link.url).origin || this.problems.push(`request to ${request.url()}`),
     );
     const page = Object.assign(await context.newPage(), { link });
     await page.goto(link.url);

@@ -43,7 +43,7 @@ export function encodePath(literals, ...values) {
  * @param {string} method
  * @param {string} path relative to the Matrix client API, unless it starts with /_
  * @param {object} [body]
- * @param {{idleTimeoutMillis?: number, controller?: AbortController}} [options]
+ * @param {{idleTimeoutMillis?: number, controller?: AbortController, returnsBlob?: boolean}} [options]
  * @returns {Promise<any>}
  */
 export async function callApi(method, path, body, options = {}) {
@@ -64,7 +64,8 @@ export async function callApi(method, path, body, options = {}) {
       cache: "no-store",
       signal: controller.signal,
     });
-    result = await readJson(response, restartTimer);
+    const monitored = monitorResponse(response, restartTimer);
+    result = await (options.returnsBlob && response.ok ? monitored.blob() : monitored.json());
   } catch {
     throw new ApiError(0, {});
   } finally {
@@ -94,7 +95,7 @@ export async function fetchOptional(path) {
  * @param {Response} response
  * @param {() => void} handleProgress
  */
-function readJson(response, handleProgress) {
+function monitorResponse(response, handleProgress) {
   const monitor = new TransformStream({
     start: handleProgress,
     transform(chunk, output) {
@@ -102,7 +103,7 @@ function readJson(response, handleProgress) {
       output.enqueue(chunk);
     },
   });
-  return new Response(response.body?.pipeThrough(monitor)).json();
+  return new Response(response.body?.pipeThrough(monitor), { headers: response.headers });
 }
 
 let lastTransactionMillis = 0;

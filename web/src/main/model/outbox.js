@@ -19,6 +19,7 @@ const CHECK_INTERVAL_MILLIS = 1000;
  * @property {string} transactionId
  * @property {string} roomId
  * @property {string} text
+ * @property {MatrixEvent["content"]} [attachment] the whole content of a message with a file
  * @property {Attempt} [firstAttempt]
  * @property {{status: number, body: Record<string, any>}} [failure] the response to the last attempt
  * @property {boolean} [isRefused] whether the server refused it permanently
@@ -46,11 +47,12 @@ export class Outbox {
   /**
    * @param {string} roomId
    * @param {string} text
+   * @param {MatrixEvent["content"]} [attachment]
    */
-  addMessage(roomId, text) {
+  addMessage(roomId, text, attachment) {
     // One key for each message, so that two tabs cannot overwrite each other's messages.
     const transactionId = createTransactionId();
-    writeValue("outbox", transactionId, { transactionId, roomId, text });
+    writeValue("outbox", transactionId, { transactionId, roomId, text, attachment });
     this.#readMessages();
   }
 
@@ -101,7 +103,7 @@ export class Outbox {
       const path = encodePath`/rooms/${roomId}/send/m.room.message/${transactionId}`;
       const eventId =
         (await this.#findEarlierCopy(message)) ??
-        (await callApi("PUT", path, { msgtype: "m.text", body: text })).event_id;
+        (await callApi("PUT", path, message.attachment ?? { msgtype: "m.text", body: text })).event_id;
       this.#updateMessage(message, { eventId, failure: undefined });
     } catch (error) {
       const failure = requireApiError(error);

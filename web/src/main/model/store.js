@@ -7,6 +7,7 @@ import { Outbox } from "./outbox.js";
 import { Room } from "./room.js";
 import { ownUserId } from "./storage.js";
 import { SyncLoop } from "./sync.js";
+import { Uploads } from "./uploads.js";
 
 /** Delayed requests start, and durations on the screen advance, at this interval. */
 const TICK_INTERVAL_MILLIS = 500;
@@ -16,6 +17,7 @@ const SAVE_INTERVAL_MILLIS = 5000;
 class Store {
   rooms = new Map(loadRooms().map((room) => [room.id, room]));
   outbox = new Outbox(this.rooms);
+  uploads = new Uploads(this.outbox);
   joins = new Joins(this.rooms);
   sync = new SyncLoop();
   hasSynced = false;

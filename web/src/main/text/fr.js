@@ -203,4 +203,21 @@ export const FRENCH = {
   invalidRoomAddress: "Une adresse de salon est un seul mot sans espaces, par exemple eau.",
   addressInUse: "Un autre salon a déjà cette adresse.",
   missingRoomName: "Donnez un nom au salon.",
+
+  allowMicrophone: "Autorisez cette page à utiliser le microphone.",
+  attachFile: "Envoyer une photo ou un fichier",
+  download: "Télécharger",
+  fileTooLarge: "Ce fichier est trop volumineux. La limite est de {size}.",
+  fileTooLargeToFetch: "Ce fichier dépasse la taille que votre serveur accepte.",
+  fileWillCome: "Ce fichier n’est pas encore là. Il arrivera dès que la connexion le permettra.",
+  loadingFile: "Chargement du fichier…",
+  noMicrophone: "Le microphone n’est pas disponible.",
+  noPreview: "Aucun aperçu",
+  play: "Lire",
+  quotaExceeded:
+    "Il n’y a plus de place pour vos fichiers. Supprimez-en d’anciens, ou contactez le responsable du serveur.",
+  recording: "Enregistrement en cours…",
+  recordVoiceNote: "Enregistrer un message vocal",
+  uploadRetrying: "Pas encore envoyé. Gardez cette page ouverte.",
+  voiceNote: "Message vocal",
 };

@@ -88,3 +88,9 @@ export function formatTime(timestamp) {
   const isToday = date.toDateString() === new Date().toDateString();
   return date.toLocaleString(language.code, { timeStyle: "short", dateStyle: isToday ? undefined : "medium" });
 }
+
+/** @param {number} byteCount */
+export function formatByteCount(byteCount) {
+  const [unit, count] = byteCount < 1e6 ? ["kilobyte", Math.ceil(byteCount / 1e3)] : ["megabyte", byteCount / 1e6];
+  return count.toLocaleString(language.code, { style: "unit", unit, maximumFractionDigits: 1 });
+}

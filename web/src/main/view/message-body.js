@@ -1,6 +1,8 @@
 /** @import { MatrixEvent } from "../model/events.js" */
+import { toMediaUri } from "../model/downloads.js";
 import { isRedacted, toText } from "../model/events.js";
 import { getText } from "../text/translate.js";
+import { Attachment, getFileName } from "./attachment.js";
 import { h } from "./preact.js";
 
 /** A web address without the punctuation after it. It excludes invisible characters, so a link's text is its target. */
@@ -13,6 +15,10 @@ const LINK = /(https?:\/\/(?:[^\s\p{C}<>"()]|\([^\s\p{C}<>"()]*\))+(?<![.,;:!?'\
 export function MessageBody({ event }) {
   if (isRedacted(event)) return h("p", { class: "removed" }, getText("messageRemoved"));
   const text = event.type === "m.room.message" ? toText(event.content.body) : "";
+  if (event.type === "m.room.message" && toMediaUri(event.content.url)) {
+    const hasCaption = text && text !== getFileName(event.content);
+    return [h(Attachment, { content: event.content }), hasCaption && h(LinkedText, { text })];
+  }
   return text ? h(LinkedText, { text }) : h("p", { class: "removed" }, getText("messageUnsupported"));
 }
 

@@ -91,7 +91,7 @@ export function renderOutgoingMessage(room, message) {
       "footer",
       { class: "detail" },
       renderSendState(room, message),
-      isRefused && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
+      isRefused && !message.attachment && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
       (isFinal || !eventId) && h(Button, { label: isFinal ? "discard" : "cancel", action: removeMessage }),
     ),
   );

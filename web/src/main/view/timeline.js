@@ -9,6 +9,7 @@ import { renderMessage, renderOutgoingMessage } from "./message.js";
 import { Notice } from "./notice.js";
 import { h } from "./preact.js";
 import { Scroller } from "./scroller.js";
+import { renderUpload } from "./upload.js";
 
 /** @param {{room: Room}} props */
 export function TimelineView({ room }) {
@@ -24,6 +25,7 @@ export function TimelineView({ room }) {
       h("ol", { id: "timeline", "aria-live": timeline.anchor ? "off" : "polite" }, [
         ...timeline.events.flatMap((event) => renderRows(room, event)),
         ...store.outbox.listMessages(room).map((message) => renderOutgoingMessage(room, message)),
+        ...store.uploads.items.filter((upload) => upload.roomId === room.id).map(renderUpload),
       ]),
       timeline.edges.f && h("p", { class: "edge detail" }, getText(edgeKey)),
     ),

@@ -38,6 +38,8 @@ import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.gateway.OwnEventDelivery;
 import org.dunmore.weft.federation.gateway.RemovalSearch;
 import org.dunmore.weft.federation.gateway.Requests;
+import org.dunmore.weft.federation.media.MediaFiles;
+import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -89,6 +91,7 @@ public final class Node implements Protocol, RoomGateway {
     private final RemovalSearch removalSearch;
     private final RoomRecovery recovery;
     private final Bundles bundles;
+    private @Nullable MediaService media;
     private @Nullable Eraser eraser;
 
     public Node(
@@ -154,6 +157,12 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public RoomRecovery getRecovery() {
         return recovery;
+    }
+
+    /** Starts to index, serve and fetch attachments. Call it once, before the first poll. */
+    public MediaService startMedia(MediaFiles files, Function<Room, RoomView> views) {
+        media = new MediaService(context, peers, replicator, files, views);
+        return media;
     }
 
     /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
@@ -377,6 +386,9 @@ public final class Node implements Protocol, RoomGateway {
         public void onDisconnected(Connection connection) {
             relays.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
+            if (media != null) {
+                media.handleDisconnected(connection);
+            }
         }
 
         @Override
@@ -411,6 +423,10 @@ public final class Node implements Protocol, RoomGateway {
                 }
                 case Message.Relay relay -> {
                     return relays.handleMessage(connection, relay.body());
+                }
+                case Message.Media mediaMessage
+                when media != null -> {
+                    return media.handleMessage(connection, mediaMessage.body());
                 }
                 case Response response -> requests.handleResponse(connection, response);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);

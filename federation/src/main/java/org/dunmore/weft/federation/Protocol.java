@@ -2,6 +2,7 @@ package org.dunmore.weft.federation;
 
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.wire.MediaMessage;
 
 /**
  * The federation protocol as a state machine without I/O or threads. One thread calls the input methods, then
@@ -12,7 +13,7 @@ public interface Protocol {
     String APPLICATION_PROTOCOL = "weft/3";
 
     /** The optional features that this version names to its peers. */
-    List<String> FEATURES = List.of();
+    List<String> FEATURES = List.of(MediaMessage.FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

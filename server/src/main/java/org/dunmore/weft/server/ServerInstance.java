@@ -19,6 +19,7 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.HttpLimits;
 import org.dunmore.weft.server.http.HttpServer;
 import org.dunmore.weft.server.http.Router;
+import org.dunmore.weft.server.media.MediaApi;
 import org.dunmore.weft.server.storage.DataOwner;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
@@ -48,6 +49,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private final GroupCommitter committer;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
     private @Nullable ProtocolDriver driver;
+    private @Nullable MediaApi mediaApi;
     private @Nullable ListenAddresses addresses;
     private volatile boolean catchingUp;
 
@@ -116,6 +118,9 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     @Override
     public void close() {
         Sockets.stopEventLoop(eventLoop);
+        if (mediaApi != null) {
+            mediaApi.close();
+        }
         try (database) {
             committer.close();
         } catch (StorageException e) {
@@ -178,6 +183,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 setup.time(),
                 committer);
         ClientApi clientApi = new ClientApi(context);
+        mediaApi = new MediaApi(context, node, clientApi::getView, newDriver::requestPoll);
+        mediaApi.addRoutes(clientApi.getSessionRouter());
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(
                 setup,

@@ -271,6 +271,9 @@ public sealed interface Message {
     /** Asks which servers behind an eager link hold an event. Answered by a {@link Response} with their name hashes. */
     record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
 
+    /** A request for a part of a file, or its reply. */
+    record Media(MediaMessage body) implements Message {}
+
     /** A message that sets up or carries a relayed connection. */
     record Relay(RelayMessage body) implements Message {}
 

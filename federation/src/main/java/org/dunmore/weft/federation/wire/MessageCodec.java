@@ -130,6 +130,7 @@ public final class MessageCodec {
                     proof.write(out);
                 }
             }
+            case Message.Media m -> MediaCodec.encode(m.body(), out);
             case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
                 writeHeader(28, m, out)
@@ -231,6 +232,7 @@ public final class MessageCodec {
             case 28 -> new Receipt(RoomId.read(in), EventId.read(in), in.readBoolean(), readTips(in));
             case 29 ->
                 new HoldersQuery(RoomId.read(in), in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
+            case 64, 65, 66 -> new Message.Media(MediaCodec.decode(type, in));
             default -> new Unknown(type);
         };
     }
@@ -317,11 +319,11 @@ public final class MessageCodec {
     }
 
     @SuppressWarnings("EnumOrdinal") // The wire format fixes the order of these constants.
-    private static void writeEnum(Enum<?> value, ByteWriter out) {
+    static void writeEnum(Enum<?> value, ByteWriter out) {
         out.writeVarint(value.ordinal());
     }
 
-    private static <E extends Enum<E>> E readEnum(E[] values, ByteReader in) {
+    static <E extends Enum<E>> E readEnum(E[] values, ByteReader in) {
         return values[in.readVarint(values.length - 1, "enumeration value")];
     }
 }

@@ -55,6 +55,7 @@ class MessageCodecTest {
     private final RoomId room = new RoomId(WireSamples.drawId(random));
     private final byte[] bytes = id.toBytes();
     private final List<Head> heads = List.of(new Head(new ServerKey(bytes), 70_000, id, true));
+    private final MediaMessage.Reference file = new MediaMessage.Reference(room, id, MediaId.fromHash(bytes));
     private final List<Message> messages = List.of(
             new Hello(List.of("feature"), "north"),
             new Ping(),
@@ -86,6 +87,9 @@ class MessageCodecTest {
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
             new Message.InviteUpdate(new Invite(room, id, List.of())),
+            new Message.Media(new MediaMessage.ManifestRequest(1, file, 8)),
+            new Message.Media(new MediaMessage.RangeRequest(2, file, 300_000, 2048)),
+            new Message.Media(new MediaMessage.Reply(2, MediaMessage.Status.PENDING, 9, bytes)),
             new Message.Relay(new RelayMessage.Register()),
             new Message.Relay(new RelayMessage.Watch("east.test")),
             new Message.Relay(new RelayMessage.Route("east.test", 600)),

@@ -14,6 +14,7 @@ import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PemFiles;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.config.TextFiles;
+import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.DataVerifier;
 import org.dunmore.weft.server.storage.Database;
@@ -41,9 +42,11 @@ abstract class DataCommand implements Callable<Integer> {
     /** Returns the message for the operator. */
     abstract String executeCommand(ServerConfig config) throws IOException;
 
-    private static String verifyDirectory(Path directory, ServerConfig config) {
+    private static String verifyDirectory(Path directory, ServerConfig config) throws IOException {
         TrustRoot trustRoot = PemFiles.readTrustRoot(config);
-        return DataVerifier.verifyDirectory(directory, PemFiles.readIdentity(config, trustRoot), trustRoot);
+        String content = DataVerifier.verifyDirectory(directory, PemFiles.readIdentity(config, trustRoot), trustRoot);
+        int uploadCount = new MediaDirectory(directory).verifyUploads();
+        return uploadCount == 0 ? content : content + " (uploaded files: " + uploadCount + ")";
     }
 
     /** Returns a new directory beside {@code target}, so that {@code target} itself is never incomplete. */
@@ -57,7 +60,7 @@ abstract class DataCommand implements Callable<Integer> {
     @Command(name = "verify", description = "Checks every checksum, hash, signature and verdict of a stopped server.")
     static final class Verify extends DataCommand {
         @Override
-        String executeCommand(ServerConfig config) {
+        String executeCommand(ServerConfig config) throws IOException {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             return "Verified " + verifyDirectory(config.dataDirectory(), config);
         }
@@ -78,6 +81,7 @@ abstract class DataCommand implements Callable<Integer> {
             try {
                 copyCheckpoint(config, staging);
                 Database.purgeBackup(staging);
+                new MediaDirectory(config.dataDirectory()).copyUploads(staging);
                 String content = verifyDirectory(staging, config);
                 DataDirectories.renameDirectory(staging, target);
                 return "Saved " + content + " in " + target;
@@ -116,6 +120,7 @@ abstract class DataCommand implements Callable<Integer> {
             Path staging = createStagingDirectory(dataDirectory);
             try {
                 DataDirectories.copyFiles(source, staging);
+                new MediaDirectory(source).copyUploads(staging);
                 String message = "Restored " + verifyDirectory(staging, config);
                 try (Database database = new Database(staging)) {
                     database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);

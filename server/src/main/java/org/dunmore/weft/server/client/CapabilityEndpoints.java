@@ -15,7 +15,7 @@ import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Tells clients what this server offers, and that attachments, encryption and push are not part of it. */
+/** Tells clients what this server offers, and that encryption and push are not part of it. */
 final class CapabilityEndpoints {
     private static final int LATEST_MINOR_VERSION = 12;
     private static final String CAPABILITIES = """
@@ -23,8 +23,6 @@ final class CapabilityEndpoints {
             "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
             "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
             "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""";
-    private static final String NO_UPLOADS = """
-            {"m.upload.size":0}""";
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:\\[\\]_-]{1,255}");
 
     private CapabilityEndpoints() {}
@@ -61,11 +59,6 @@ final class CapabilityEndpoints {
         routes.addRoute("GET", "/account/3pid", (_, _) -> Response.fromJson(Map.of("threepids", List.of())));
         routes.addRoute("GET", "/thirdparty/protocols", (_, _) -> Response.EMPTY_OBJECT);
         routes.addRoute("GET", "/voip/turnServer", (_, _) -> refuseFeature("a TURN server"));
-
-        router.addRoute("GET", "/_matrix/client/v1/media/config", _ -> createResponse(NO_UPLOADS));
-        router.addRoute("GET", "/_matrix/media/v3/config", _ -> createResponse(NO_UPLOADS));
-        router.addRoute("POST", "/_matrix/media/v3/upload", _ -> refuseFeature("attachments"));
-        router.addAlias("/_matrix/media/v3", "r0");
     }
 
     private static Response getDiscoveryInformation(ServerContext context, Request request) {

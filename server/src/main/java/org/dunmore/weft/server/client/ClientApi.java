@@ -34,6 +34,7 @@ import org.dunmore.weft.server.http.Router;
 /** The Matrix client-server API of one server. Create and use it on the event loop. */
 public final class ClientApi {
     private final Router router = new Router();
+    private final SessionRouter routes;
     private final Accounts accounts;
     private final TimelineApi timeline;
     private final Reachability reachability;
@@ -43,7 +44,7 @@ public final class ClientApi {
         router.setExceptionMapper(ClientErrors::mapException);
         router.addAlias(SessionRouter.PREFIX, "r0");
         Devices devices = new Devices(context);
-        SessionRouter routes = new SessionRouter(context, router, devices);
+        routes = new SessionRouter(context, router, devices);
         CapabilityEndpoints.addRoutes(context, routes);
         WebClient.addRoutes(router);
 
@@ -96,6 +97,10 @@ public final class ClientApi {
 
     public RoomView getView(Room room) {
         return timeline.getView(room);
+    }
+
+    public SessionRouter getSessionRouter() {
+        return routes;
     }
 
     public Router getRouter() {

@@ -27,7 +27,8 @@ final class WebClient {
     private static final String PREACT_DIRECTORY = "/META-INF/resources/webjars/preact/10.26.4/";
     private static final Pattern MODULE_IMPORT = Pattern.compile(" from \"(\\.[^\"]+)\";");
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
-            + "connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+            + "connect-src 'self'; img-src data: blob:; media-src blob:; "
+            + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
             + "require-trusted-types-for 'script'; trusted-types 'none'";
 
     /** Also applies to the page, which compares its version with the server's at each start. */

@@ -20,6 +20,7 @@ public record ServerConfig(
         Path keyFile,
         Federation federation,
         Client client,
+        MediaConfig media,
         Admin admin) {
 
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
@@ -46,6 +47,7 @@ public record ServerConfig(
                 root.getPath("key_file", "server.key"),
                 Federation.read(root.getTable("federation")),
                 Client.read(root.getTable("client")),
+                MediaConfig.read(root.getTable("media")),
                 Admin.read(root.getTable("admin")));
         root.rejectUnknownSettings();
         return config;

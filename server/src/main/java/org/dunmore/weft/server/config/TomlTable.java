@@ -87,6 +87,18 @@ final class TomlTable {
                 : defaultValue;
     }
 
+    /** Returns a whole number of mebibytes in bytes. */
+    long getMebibytes(String key, int defaultValue, int maxValue) {
+        JsonNode value = getValue(
+                key,
+                node -> node.isIntegralNumber()
+                        && node.canConvertToInt()
+                        && node.asInt() >= 0
+                        && node.asInt() <= maxValue,
+                "a whole number of MiB from 0 to " + maxValue);
+        return (long) (hasSetting(key) ? value.asInt() : defaultValue) << 20;
+    }
+
     /** Returns the constant whose name, in lower case, is the setting's value. */
     <E extends Enum<E>> E getEnum(String key, E defaultValue) {
         Map<String, E> constants = new LinkedHashMap<>();

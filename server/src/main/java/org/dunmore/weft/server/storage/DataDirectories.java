@@ -6,6 +6,7 @@ import static org.dunmore.weft.server.config.DurableFiles.syncPath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
@@ -67,11 +68,15 @@ public final class DataDirectories {
         syncPath(requireNonNull(target.toAbsolutePath().getParent()));
     }
 
-    /** Deletes {@code directory}, if it exists, with its files. Fails if it has a subdirectory with entries. */
+    /** Deletes {@code directory}, if it exists, with its content. Symbolic links in it are not followed. */
     public static void deleteDirectory(Path directory) throws IOException {
         if (Files.exists(directory)) {
             for (Path file : listEntries(directory)) {
-                Files.delete(file);
+                if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+                    deleteDirectory(file);
+                } else {
+                    Files.delete(file);
+                }
             }
             Files.delete(directory);
         }

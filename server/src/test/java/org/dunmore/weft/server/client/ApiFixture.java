@@ -72,7 +72,8 @@ final class ApiFixture implements TimeSource, CommitGate {
         Path unusedPath = Path.of("unused");
         ServerConfig.Client client = new ServerConfig.Client(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, Set.of(), null);
-        ServerConfig config = new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null);
+        ServerConfig config =
+                new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
         api = new ClientApi(new ServerContext(
                 config, serverName, EVENT_LOOP, new PollInterval(), store, rooms, gateway, this, this));

@@ -40,12 +40,10 @@ class CapabilityTest {
     }
 
     @Test
-    void attachmentsEncryptionAndPushAreDeclaredAbsent() {
+    void encryptionAndPushAreDeclaredAbsent() {
         amal.get("/.well-known/matrix/client")
                 .assertBody(
                         "{'m.homeserver':{'base_url':'http://a.test'},'io.element.e2ee':{'default':false,'force_disable':true}}");
-        amal.get("/_matrix/client/v1/media/config").assertBody("{'m.upload.size':0}");
-        amal.post("/_matrix/media/r0/upload", "data").assertError(403, "M_FORBIDDEN");
         amal.get("/pushers").assertBody("{'pushers':[]}");
         amal.post("/pushers/set", "{}").assertError(403, "M_FORBIDDEN");
     }

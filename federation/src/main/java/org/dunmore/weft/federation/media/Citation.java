@@ -1,0 +1,21 @@
+package org.dunmore.weft.federation.media;
+
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage;
+
+/** The accepted event at {@code position}, whose content has the URI of a file. */
+public record Citation(MediaId mediaId, Room room, int position) {
+    String getSender() {
+        return room.getEvent(position).getSender();
+    }
+
+    String getSenderServer() {
+        return Identifiers.getServerName(getSender());
+    }
+
+    MediaMessage.Reference toReference() {
+        return new MediaMessage.Reference(room.getId(), room.getEvent(position).getId(), mediaId);
+    }
+}

@@ -1,0 +1,114 @@
+package org.dunmore.weft.federation.media;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.MediaId;
+
+/** The stored citations of each file, and which of them are verified (see {@link MediaRights}). */
+final class CitationIndex {
+    private static final int MAX_FILES_PER_EVENT = 8;
+
+    /** A look-up reads this many of a room's first citations of a file, and as many of its last. */
+    private static final int MAX_SCANNED_COUNT = 8;
+
+    /** A whole JSON string that is a URI. JSON may escape a slash. */
+    private static final Pattern URI_PATTERN =
+            Pattern.compile("\"mxc:\\\\?/\\\\?/[a-z0-9.:-]{1,255}+\\\\?/(" + MediaId.PATTERN + ")\"");
+
+    private static final byte[] UNVERIFIED = {0};
+    private static final byte[] VERIFIED = {1};
+
+    private final KeyValueStore store;
+    private final RoomRegistry rooms;
+
+    CitationIndex(KeyValueStore store, RoomRegistry rooms) {
+        this.store = store;
+        this.rooms = rooms;
+    }
+
+    static List<MediaId> listCitedFiles(EventBody body) {
+        return URI_PATTERN
+                .matcher(new String(body.content(), ISO_8859_1))
+                .results()
+                .map(match -> new MediaId(match.group(1)))
+                .distinct()
+                .limit(MAX_FILES_PER_EVENT)
+                .toList();
+    }
+
+    void putCitation(Citation citation, boolean verified) {
+        store.put(createKey(citation), verified ? VERIFIED : UNVERIFIED);
+    }
+
+    void deleteCitation(Citation citation) {
+        store.delete(createKey(citation));
+    }
+
+    boolean hasCitation(Citation citation) {
+        return store.get(createKey(citation)) != null;
+    }
+
+    boolean isVerified(Citation citation) {
+        return Arrays.equals(store.get(createKey(citation)), VERIFIED);
+    }
+
+    boolean hasVerifiedCitation(MediaId id) {
+        boolean[] found = {false};
+        store.scan(createKey(id, 0, 0), createKey(id, Integer.MAX_VALUE, 0), (_, value) -> {
+            found[0] = Arrays.equals(value, VERIFIED);
+            return !found[0];
+        });
+        return found[0];
+    }
+
+    /** Lazily returns the rooms that cite the file. */
+    Stream<Room> streamRooms(MediaId id) {
+        return Stream.iterate(findRoomNumber(id, 0), number -> number >= 0, number -> findRoomNumber(id, number + 1))
+                .map(number -> requireNonNull(rooms.findRoom(number)));
+    }
+
+    /** Returns the first and the last citations in {@code room}, so that a flood of them costs a reader nothing. */
+    Stream<Citation> streamCitations(MediaId id, Room room) {
+        byte[] startKey = createKey(id, room.getNumber(), 0);
+        byte[] endKey = createKey(id, room.getNumber() + 1, 0);
+        List<byte[]> keys = new ArrayList<>(store.listKeys(startKey, endKey, MAX_SCANNED_COUNT));
+        if (keys.size() == MAX_SCANNED_COUNT) {
+            store.scanBackward(startKey, endKey, (key, _) -> keys.add(key) && keys.size() < 2 * MAX_SCANNED_COUNT);
+        }
+        return keys.stream()
+                .map(key -> new Citation(id, room, ByteReader.getInt(key, key.length - Integer.BYTES)))
+                .distinct();
+    }
+
+    /** Returns the least number from {@code minNumber} on of a room that cites the file, or -1. */
+    private int findRoomNumber(MediaId id, int minNumber) {
+        List<byte[]> keys = store.listKeys(createKey(id, minNumber, 0), createKey(id, Integer.MAX_VALUE, 0), 1);
+        return keys.isEmpty() ? -1 : ByteReader.getInt(keys.getFirst(), 1 + Sha256.BYTES);
+    }
+
+    private static byte[] createKey(Citation citation) {
+        return createKey(citation.mediaId(), citation.room().getNumber(), citation.position());
+    }
+
+    private static byte[] createKey(MediaId id, int roomNumber, int position) {
+        return Table.MEDIA_CITATIONS
+                .startKey()
+                .writeBytes(id.toBytes())
+                .writeInt(roomNumber)
+                .writeInt(position)
+                .toByteArray();
+    }
+}

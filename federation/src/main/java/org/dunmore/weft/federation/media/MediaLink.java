@@ -1,0 +1,105 @@
+package org.dunmore.weft.federation.media;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
+import org.dunmore.weft.federation.wire.MediaMessage.Reference;
+import org.dunmore.weft.federation.wire.MediaMessage.Reply;
+import org.dunmore.weft.federation.wire.Message;
+
+/** This server's media requests on one connection. A timeout or a disconnect completes a request as unavailable. */
+final class MediaLink {
+    private static final int LOCAL_WINDOW_BYTES = 256 << 10;
+    private static final long LOCAL_TIMEOUT_MILLIS = 10_000;
+    private static final long SHARED_TIMEOUT_MILLIS = 60_000;
+
+    private record PendingRequest(long sentMillis, CompletableFuture<Reply> reply) {}
+
+    private final Scheduler scheduler;
+    private final Connection connection;
+    private final TransferWindow window = new TransferWindow();
+    private final LinkedHashMap<Integer, PendingRequest> pendingById = new LinkedHashMap<>();
+    private int lastRequestId;
+    private int reservedBytes;
+
+    MediaLink(Scheduler scheduler, Connection connection) {
+        this.scheduler = scheduler;
+        this.connection = connection;
+    }
+
+    boolean isShared() {
+        return !MediaSources.isNear(connection.getPeer());
+    }
+
+    long getTimeoutMillis() {
+        return isShared() ? SHARED_TIMEOUT_MILLIS : LOCAL_TIMEOUT_MILLIS;
+    }
+
+    /** Returns the length of the next range, or 0 if the window is full. A live event may wait behind one range. */
+    int getNextRangeBytes() {
+        if (!isShared()) {
+            return reservedBytes < LOCAL_WINDOW_BYTES ? RangeRequest.MAX_LENGTH : 0;
+        }
+        if (reservedBytes >= window.getBytes()) {
+            window.markFilled();
+            return 0;
+        }
+        return Math.clamp(window.getBytes() / 32, TransferWindow.MIN_BYTES, RangeRequest.MAX_LENGTH);
+    }
+
+    int getReservedBytes() {
+        return reservedBytes;
+    }
+
+    CompletableFuture<Reply> requestManifest(Reference reference, int hopLimit) {
+        return sendRequest(id -> new MediaMessage.ManifestRequest(id, reference, hopLimit));
+    }
+
+    /** The range takes {@code length} bytes of the window until {@link #releaseBytes}. */
+    CompletableFuture<Reply> requestRange(Reference reference, int offset, int length) {
+        long sentMillis = scheduler.getNow();
+        reservedBytes += length;
+        return sendRequest(id -> new RangeRequest(id, reference, offset, length))
+                .thenApply(reply -> {
+                    if (reply.bytes().length >= TransferWindow.MIN_BYTES) {
+                        window.recordReply(sentMillis, scheduler.getNow());
+                    }
+                    return reply;
+                });
+    }
+
+    void releaseBytes(int byteCount) {
+        reservedBytes -= byteCount;
+    }
+
+    /** Returns whether a request awaited {@code reply}. */
+    boolean handleReply(Reply reply) {
+        PendingRequest pending = pendingById.remove(reply.requestId());
+        return pending != null && pending.reply.complete(reply);
+    }
+
+    void expireRequests() {
+        long minSentMillis = connection.isOpen() ? scheduler.getNow() - getTimeoutMillis() : Scheduler.NEVER;
+        while (!pendingById.isEmpty() && pendingById.firstEntry().getValue().sentMillis < minSentMillis) {
+            handleReply(Reply.createUnavailable(pendingById.firstEntry().getKey()));
+        }
+    }
+
+    private CompletableFuture<Reply> sendRequest(IntFunction<MediaMessage> requestFactory) {
+        if (!connection.isOpen()) {
+            return completedFuture(Reply.createUnavailable(0));
+        }
+        lastRequestId = lastRequestId % Integer.MAX_VALUE + 1;
+        PendingRequest pending = new PendingRequest(scheduler.getNow(), new CompletableFuture<>());
+        pendingById.put(lastRequestId, pending);
+        connection.markUsed();
+        connection.sendMessage(new Message.Media(requestFactory.apply(lastRequestId)));
+        return pending.reply;
+    }
+}

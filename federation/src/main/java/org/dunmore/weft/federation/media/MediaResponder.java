@@ -1,0 +1,143 @@
+package org.dunmore.weft.federation.media;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.federation.wire.MediaMessage.ManifestRequest;
+import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
+import org.dunmore.weft.federation.wire.MediaMessage.Reply;
+import org.dunmore.weft.federation.wire.MediaMessage.Request;
+import org.dunmore.weft.federation.wire.MediaMessage.Status;
+import org.dunmore.weft.federation.wire.Message;
+
+/** Answers the media requests of one connection. It reads a file only when the socket can take it, and checks the right each time. */
+final class MediaResponder implements Connection.StreamWorker {
+    private static final int MAX_UNANSWERED_COUNT = 1024;
+    private static final int MAX_READ_COUNT = 2;
+    private static final int REQUEST_COST = 200;
+
+    private final MediaContext context;
+    private final MediaFetcher fetcher;
+    private final Connection connection;
+    private final RepetitionBudget budget;
+    private final Alarm resumeAlarm;
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private int heldCount;
+    private int readCount;
+
+    MediaResponder(MediaContext context, MediaFetcher fetcher, Connection connection, RepetitionBudget budget) {
+        this.context = context;
+        this.fetcher = fetcher;
+        this.connection = connection;
+        this.budget = budget;
+        resumeAlarm = new Alarm(context.node().scheduler(), this::scheduleWork);
+    }
+
+    /** Returns how long a server holds a manifest request from or to {@code peer} while it fetches the file. */
+    static long getHoldMillis(Peer peer) {
+        return MediaSources.isNear(peer) ? 2000 : 10_000;
+    }
+
+    void enqueueRequest(Request request) {
+        if (requests.size() + heldCount >= MAX_UNANSWERED_COUNT) {
+            sendStatus(request, Status.UNAVAILABLE);
+        } else {
+            requests.add(request);
+            scheduleWork();
+        }
+    }
+
+    @Override
+    public boolean hasWork() {
+        long now = context.getNow();
+        return !requests.isEmpty() && readCount < MAX_READ_COUNT && budget.getAvailableMillis(now) <= now;
+    }
+
+    @Override
+    public long runSlice() {
+        Request request = requests.remove();
+        MediaMessage.Reference reference = request.reference();
+        Room room = context.node().rooms().findRoom(reference.roomId());
+        if (room == null
+                || !room.getServers()
+                        .getJoinedServers()
+                        .contains(connection.getPeer().getName())) {
+            sendStatus(request, Status.UNAVAILABLE);
+            return REQUEST_COST;
+        }
+        Citation citation = new Citation(reference.mediaId(), room, room.findPosition(reference.eventId()));
+        if (citation.position() < 0) {
+            // The event is on its way. A refusal would make the requester fetch a second copy for the site.
+            sendStatus(request, getHopLimit(request) > 0 ? Status.PENDING : Status.UNAVAILABLE);
+        } else if (!context.rights().isShown(citation)) {
+            sendStatus(request, Status.UNAVAILABLE);
+        } else if (context.rights().tryVerify(citation)) {
+            readFile(request, citation);
+        } else {
+            fetchFile(request, citation);
+        }
+        return REQUEST_COST;
+    }
+
+    private void scheduleWork() {
+        long now = context.getNow();
+        if (budget.getAvailableMillis(now) > now) {
+            resumeAlarm.wakeAt(budget.getAvailableMillis(now));
+        } else if (connection.isOpen()) {
+            connection.scheduleOutbound(this);
+        }
+    }
+
+    private void readFile(Request request, Citation citation) {
+        MediaId id = citation.mediaId();
+        int endOffset = request instanceof RangeRequest range ? range.offset() + range.length() : 0;
+        CompletableFuture<byte[]> content = request instanceof RangeRequest range
+                ? context.files().readRange(id, range.offset(), range.length())
+                : context.files()
+                        .findManifest(id)
+                        .thenApply(manifest -> manifest.orElseThrow().encode());
+        readCount++;
+        var _ = content.whenComplete((bytes, failure) -> {
+            readCount--;
+            if (failure == null) {
+                budget.recordReply(id, endOffset, bytes.length, context.getNow());
+                connection.sendMessage(new Message.Media(new Reply(request.requestId(), Status.AVAILABLE, 0, bytes)));
+            } else {
+                fetchFile(request, citation);
+            }
+            scheduleWork();
+        });
+    }
+
+    private void fetchFile(Request request, Citation citation) {
+        if (getHopLimit(request) == 0) {
+            sendStatus(request, Status.UNAVAILABLE);
+            return;
+        }
+        Peer peer = connection.getPeer();
+        heldCount++;
+        var _ = fetcher.fetchFile(citation, peer.getName(), getHopLimit(request) - 1, getHoldMillis(peer))
+                .whenComplete((stored, failure) -> {
+                    heldCount--;
+                    if (failure == null && stored) {
+                        enqueueRequest(new ManifestRequest(request.requestId(), request.reference(), 0));
+                    } else {
+                        sendStatus(request, failure == null ? Status.PENDING : Status.UNAVAILABLE);
+                    }
+                });
+    }
+
+    private void sendStatus(Request request, Status status) {
+        long progress = status == Status.PENDING ? context.transfers().getProgress() : 0;
+        connection.sendMessage(new Message.Media(new Reply(request.requestId(), status, progress, new byte[0])));
+    }
+
+    private static int getHopLimit(Request request) {
+        return request instanceof ManifestRequest manifestRequest ? manifestRequest.hopLimit() : 0;
+    }
+}

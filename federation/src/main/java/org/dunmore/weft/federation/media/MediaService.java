@@ -1,0 +1,171 @@
+package org.dunmore.weft.federation.media;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage;
+
+/** One node's attachments: which events cite them, their transfer between servers, and their erasure (docs/media.md). */
+public final class MediaService {
+    /** The rate of repeated bytes to a peer at another site, from all servers of this site together. */
+    private static final int SHARED_REPETITION_RATE = 32 << 10;
+
+    private static final int LOCAL_REPETITION_RATE = 4 << 20;
+    private static final int MANIFEST_REQUEST_COST = 50;
+    private static final int UNREQUESTED_BYTES_PER_COST = 100;
+
+    private final MediaContext context;
+    private final CitationIndex index;
+    private final MediaFetcher fetcher;
+    private final ForwardVerifier forwardVerifier;
+    private final Map<Connection, MediaResponder> responders = new HashMap<>();
+    private final Map<Peer, RepetitionBudget> budgets = new HashMap<>();
+
+    public MediaService(
+            NodeContext node,
+            PeerManager peers,
+            Replicator replicator,
+            MediaFiles files,
+            Function<Room, RoomView> views) {
+        index = new CitationIndex(node.store(), node.rooms());
+        context = new MediaContext(
+                node,
+                peers,
+                replicator,
+                files,
+                new MediaRights(node, index, views),
+                new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis));
+        fetcher = new MediaFetcher(context);
+        forwardVerifier = new ForwardVerifier(node.scheduler(), context.rights());
+        node.rooms().setMediaUriListener(this::addCitations);
+        node.rooms().addErasureListener(this::removeCitations);
+        node.store().scanPrefix(Table.MEDIA_DELETIONS.createKey(), (key, _) -> {
+            deleteAfterSync(MediaId.read(new ByteReader(key, 1, key.length)));
+            return true;
+        });
+    }
+
+    /**
+     * Completes with the manifest once the file is stored, or empty if it is still on its way after {@code timeoutMillis}.
+     * Fails with {@link RemoteFailureException} if {@code userId} has no right to it, or with {@link MediaTooLargeException}.
+     */
+    public CompletableFuture<Optional<MediaManifest>> openFile(MediaId id, String userId, long timeoutMillis) {
+        return context.files().findManifest(id).thenCompose(manifest -> {
+            if (manifest.isPresent() && userId.equals(context.files().findUploader(id))) {
+                return completedFuture(manifest);
+            }
+            Citation citation = context.rights().findCitation(id, userId);
+            if (citation != null && manifest.isPresent() && index.isVerified(citation)) {
+                return completedFuture(manifest);
+            }
+            // No peer can know better than this server whether a local sender could read the file.
+            if (citation == null
+                    || (context.files().findUploader(id) != null
+                            && manifest.isPresent()
+                            && citation.getSenderServer().equals(context.node().getServerName()))) {
+                throw new RemoteFailureException(
+                        RemoteFailureException.Reason.NOT_FOUND, "no event that the user may read cites this file");
+            }
+            long deadline = context.getNow() + timeoutMillis;
+            return fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, timeoutMillis)
+                    .thenCompose(stored -> stored
+                            ? openFile(id, userId, deadline - context.getNow())
+                            : completedFuture(Optional.empty()));
+        });
+    }
+
+    /** Returns whether an event that is not erased gives a right to the file. */
+    public boolean isCited(MediaId id) {
+        return index.hasVerifiedCitation(id);
+    }
+
+    /** Returns the cost. */
+    public long handleMessage(Connection connection, MediaMessage message) {
+        return switch (message) {
+            case MediaMessage.Reply reply ->
+                context.transfers().getLink(connection).handleReply(reply)
+                        ? 0
+                        : reply.bytes().length / UNREQUESTED_BYTES_PER_COST;
+            case MediaMessage.Request request -> {
+                responders.computeIfAbsent(connection, this::createResponder).enqueueRequest(request);
+                yield request instanceof MediaMessage.ManifestRequest ? MANIFEST_REQUEST_COST : 0;
+            }
+        };
+    }
+
+    public void handleDisconnected(Connection connection) {
+        responders.remove(connection);
+        context.transfers().checkLinks();
+    }
+
+    private MediaResponder createResponder(Connection connection) {
+        RepetitionBudget budget = budgets.computeIfAbsent(
+                connection.getPeer(),
+                peer -> new RepetitionBudget(
+                        MediaSources.isNear(peer)
+                                ? LOCAL_REPETITION_RATE
+                                : Math.ceilDiv(
+                                        SHARED_REPETITION_RATE,
+                                        context.peers().getSites().getOwnSiteSize())));
+        return new MediaResponder(context, fetcher, connection, budget);
+    }
+
+    private void addCitations(Room room, StoredEvent event) {
+        for (MediaId id : CitationIndex.listCitedFiles(event.getBody())) {
+            Citation citation = new Citation(id, room, event.getPosition());
+            String uploader = context.files().findUploader(id);
+            boolean isUploader = event.getSender().equals(uploader);
+            index.putCitation(citation, isUploader);
+            if (!isUploader
+                    && (uploader != null
+                            || Identifiers.isUserOfServer(
+                                    event.getSender(), context.node().getServerName()))) {
+                // A forwarded file must outlast the erasure of the original. Views cannot be read during an append.
+                forwardVerifier.enqueueCitation(citation);
+            }
+        }
+    }
+
+    private void removeCitations(Room room, int position, EventBody formerBody) {
+        for (MediaId id : CitationIndex.listCitedFiles(formerBody)) {
+            Citation citation = new Citation(id, room, position);
+            boolean wasVerified = index.isVerified(citation);
+            index.deleteCitation(citation);
+            fetcher.failFetch(citation, "the event that cited the file is erased");
+            if (wasVerified && !isCited(id)) {
+                context.node().store().put(createDeletionKey(id), new byte[0]);
+                deleteAfterSync(id);
+            }
+        }
+    }
+
+    private void deleteAfterSync(MediaId id) {
+        context.node().scheduler().runAfterSync(() -> {
+            CompletableFuture<?> deletion =
+                    isCited(id) ? completedFuture(null) : context.files().deleteFile(id);
+            var _ = deletion.thenRun(() -> context.node().store().delete(createDeletionKey(id)));
+        });
+    }
+
+    private static byte[] createDeletionKey(MediaId id) {
+        return Table.MEDIA_DELETIONS.startKey().writeBytes(id.toBytes()).toByteArray();
+    }
+}

@@ -1,0 +1,88 @@
+package org.dunmore.weft.federation.media;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.dunmore.weft.federation.fanout.MemberRanking;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+
+/** The reachable members of a room at one moment, and the order in which to ask them for a file. */
+final class MediaSources {
+    /** Why a member is asked, most preferred first. */
+    enum Role {
+        NEAR_SENDER(true),
+        /** A near member that ranks above this server. Requests thus converge on one server of each site. */
+        DELEGATE(true),
+        NEAR_NEIGHBOR(false),
+        FAR_SENDER(true),
+        /** The tree neighbor behind which the sender is, if this server cannot reach it. */
+        PROXY(true),
+        FAR_NEIGHBOR(false),
+        UNCONNECTED(false);
+
+        /** Whether the member is asked to fetch a file that it lacks. */
+        final boolean fetches;
+
+        Role(boolean fetches) {
+            this.fetches = fetches;
+        }
+    }
+
+    record Source(Peer peer, Role role) {}
+
+    private final RoomReplica replica;
+    private final MemberRanking ranking;
+
+    MediaSources(RoomReplica replica, Peer self) {
+        this.replica = replica;
+        Set<String> unreachableNames =
+                replica.getDissemination().getUnreachableMembers().keySet();
+        ranking = new MemberRanking(
+                replica.getRoom().getId(),
+                self,
+                replica.getMembers().stream()
+                        .filter(peer -> !unreachableNames.contains(peer.getName()))
+                        .toList());
+    }
+
+    static boolean isNear(Peer peer) {
+        return peer.getDistanceClass() == 0;
+    }
+
+    int getUnreachableCount() {
+        return replica.getMembers().size() - ranking.getRankedMembers().size();
+    }
+
+    /** {@code sender} is the server that wrote the citing event. */
+    List<Source> listSources(Peer sender) {
+        int senderHash = (int) (sender.getNameHash() >>> Integer.SIZE);
+        List<Peer> proxies = replica.getLinks().stream()
+                .filter(link -> sender.isUnreachable()
+                        && link.isEager()
+                        && link.getPresence().contains(senderHash))
+                .map(RoomLink::getPeer)
+                .toList();
+        return ranking.getRankedMembers().stream()
+                .map(peer -> new Source(peer, classifyMember(peer, sender, proxies.contains(peer))))
+                .sorted(Comparator.comparing(Source::role))
+                .toList();
+    }
+
+    private Role classifyMember(Peer peer, Peer sender, boolean isProxy) {
+        if (peer.equals(sender)) {
+            return isNear(peer) ? Role.NEAR_SENDER : Role.FAR_SENDER;
+        }
+        if (isNear(peer) && ranking.ranksAboveSelf(peer)) {
+            return Role.DELEGATE;
+        }
+        if (isProxy) {
+            return Role.PROXY;
+        }
+        if (peer.isConnected()) {
+            return isNear(peer) ? Role.NEAR_NEIGHBOR : Role.FAR_NEIGHBOR;
+        }
+        return Role.UNCONNECTED;
+    }
+}

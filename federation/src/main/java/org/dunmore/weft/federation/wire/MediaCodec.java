@@ -1,0 +1,57 @@
+package org.dunmore.weft.federation.wire;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+
+/** The encoding of a {@link MediaMessage}: a type byte, the request ID, then its fields. */
+final class MediaCodec {
+    private MediaCodec() {}
+
+    static void encode(MediaMessage message, ByteWriter out) {
+        switch (message) {
+            case MediaMessage.ManifestRequest m -> writeRequest(64, m, out).writeVarint(m.hopLimit());
+            case MediaMessage.RangeRequest m ->
+                writeRequest(65, m, out).writeVarint(m.offset()).writeVarint(m.length());
+            case MediaMessage.Reply m -> {
+                MessageCodec.writeEnum(m.status(), out.writeByte(66).writeVarint(m.requestId()));
+                out.writeVarint(m.progress()).writeSizedBytes(m.bytes());
+            }
+        }
+    }
+
+    static MediaMessage decode(int type, ByteReader in) {
+        int requestId = in.readVarint();
+        return switch (type) {
+            case 64 ->
+                new MediaMessage.ManifestRequest(
+                        requestId,
+                        readReference(in),
+                        in.readVarint(MediaMessage.ManifestRequest.MAX_HOP_LIMIT, "hop limit"));
+            case 65 ->
+                new MediaMessage.RangeRequest(
+                        requestId,
+                        readReference(in),
+                        in.readVarint(),
+                        in.readVarint(MediaMessage.RangeRequest.MAX_LENGTH, "range length"));
+            case 66 ->
+                new MediaMessage.Reply(
+                        requestId,
+                        MessageCodec.readEnum(MediaMessage.Status.values(), in),
+                        in.readVarlong(),
+                        in.readSizedBytes(MediaMessage.Reply.MAX_BYTES, "media reply length"));
+            default -> throw new IllegalArgumentException("type " + type + " is not a media message");
+        };
+    }
+
+    private static ByteWriter writeRequest(int type, MediaMessage.Request request, ByteWriter out) {
+        request.reference().roomId().write(out.writeByte(type).writeVarint(request.requestId()));
+        request.reference().eventId().write(out);
+        return out.writeBytes(request.reference().mediaId().toBytes());
+    }
+
+    private static MediaMessage.Reference readReference(ByteReader in) {
+        return new MediaMessage.Reference(RoomId.read(in), EventId.read(in), MediaId.read(in));
+    }
+}

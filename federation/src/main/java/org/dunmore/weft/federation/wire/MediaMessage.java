@@ -1,0 +1,49 @@
+package org.dunmore.weft.federation.wire;
+
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+
+/** A message of the optional feature {@link #FEATURE}. docs/media.md defines each. */
+public sealed interface MediaMessage {
+    String FEATURE = "media";
+
+    /** A file, and the event by which the requester has a right to it. */
+    record Reference(RoomId roomId, EventId eventId, MediaId mediaId) {}
+
+    /** A message that is answered by one {@link Reply}. */
+    sealed interface Request extends MediaMessage {
+        int requestId();
+
+        Reference reference();
+    }
+
+    /** With a {@code hopLimit} above 0, a receiver that lacks the file fetches it, with {@code hopLimit - 1}. */
+    record ManifestRequest(int requestId, Reference reference, int hopLimit) implements Request {
+        public static final int MAX_HOP_LIMIT = 8;
+    }
+
+    record RangeRequest(int requestId, Reference reference, int offset, int length) implements Request {
+        public static final int MAX_LENGTH = 32 << 10;
+    }
+
+    /**
+     * The answer to a request.
+     *
+     * @param progress with {@link Status#PENDING}, a number that changes while the sender receives files
+     * @param bytes with {@link Status#AVAILABLE}, the manifest or the range
+     */
+    record Reply(int requestId, Status status, long progress, byte[] bytes) implements MediaMessage {
+        public static final int MAX_BYTES = 132 << 10;
+
+        public static Reply createUnavailable(int requestId) {
+            return new Reply(requestId, Status.UNAVAILABLE, 0, new byte[0]);
+        }
+    }
+
+    /** The wire carries the ordinal. A forbidden file and a missing one are both unavailable. */
+    enum Status {
+        AVAILABLE,
+        PENDING,
+        UNAVAILABLE
+    }
+}

@@ -1,0 +1,140 @@
+package org.dunmore.weft.server.media;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.media.MediaService;
+import org.dunmore.weft.federation.media.MediaTooLargeException;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.http.Router;
+
+/** Matrix's authenticated media API (docs/media.md). Create it on the event loop, before the node's first poll. */
+public final class MediaApi implements AutoCloseable {
+    private static final String PREFIX = "/_matrix/client/v1/media";
+    private static final String LEGACY_PREFIX = "/_matrix/media/v3";
+    private static final String FILE_PATH = "/{serverName}/{mediaId}";
+    private static final int DEFAULT_TIMEOUT_MILLIS = 20_000;
+    private static final int MAX_TIMEOUT_MILLIS = 120_000;
+    private static final long RETRY_AFTER_MILLIS = 5000;
+
+    private final ServerContext context;
+    private final List<MediaWorker> workers;
+    private final MediaStore store;
+    private final MediaService service;
+    private final Uploads uploads;
+    private final Thumbnails thumbnails;
+
+    /** {@code pollRequester} makes the driver poll {@code node}. */
+    public MediaApi(ServerContext context, Node node, Function<Room, RoomView> views, Runnable pollRequester) {
+        this.context = context;
+        Executor completionExecutor = completion -> context.eventLoop().execute(() -> {
+            completion.run();
+            pollRequester.run();
+        });
+        MediaWorker fileWorker = new MediaWorker("weft-media", completionExecutor);
+        MediaWorker uploadWorker = new MediaWorker("weft-upload", completionExecutor);
+        MediaWorker thumbnailWorker = new MediaWorker("weft-thumbnail", completionExecutor);
+        workers = List.of(fileWorker, uploadWorker, thumbnailWorker);
+        MediaDirectory directory = new MediaDirectory(context.config().dataDirectory());
+        UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
+        store = new MediaStore(directory, context.config().media(), ledger, fileWorker);
+        service = node.startMedia(store, views);
+        uploads = new Uploads(context, directory, ledger, uploadWorker);
+        thumbnails = new Thumbnails(store, thumbnailWorker);
+        new UploadExpiry(context, ledger, store, service).scheduleSweep();
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        Router router = routes.getRouter();
+        router.addAlias(LEGACY_PREFIX, "r0");
+        router.addStreamingRoute(LEGACY_PREFIX + "/upload", request -> {
+            Session session = routes.authenticateRequest(request);
+            routes.admitWrite(session);
+            return uploads.openUpload(request, session.userId());
+        });
+        for (String prefix : List.of(PREFIX, LEGACY_PREFIX)) {
+            router.addRoute("GET", prefix + "/config", request -> {
+                routes.authenticateRequest(request);
+                return Response.fromJson(
+                        Map.of("m.upload.size", context.config().media().maxFileBytes()));
+            });
+        }
+        Router.AsyncHandler download = routes.wrapHandler(this::downloadFile);
+        Map.of(
+                        "/download" + FILE_PATH,
+                        download,
+                        "/download" + FILE_PATH + "/{fileName}",
+                        download,
+                        "/thumbnail" + FILE_PATH,
+                        routes.wrapHandler(this::downloadThumbnail))
+                .forEach((path, handler) -> router.addAsyncRoute("GET", PREFIX + path, handler)
+                        .addRoute("GET", LEGACY_PREFIX + path, _ -> {
+                            throw MatrixException.createNotFoundError(
+                                    "files need a login; request them under " + PREFIX);
+                        }));
+    }
+
+    /** Call it after the event loop has stopped. */
+    @Override
+    public void close() {
+        workers.forEach(MediaWorker::close);
+    }
+
+    private CompletableFuture<Response> downloadFile(Request request, Session session) {
+        MediaId id = parseMediaId(request);
+        return openFile(request, session, id)
+                .thenApply(manifest -> MediaResponses.createDownload(request, store, id, manifest));
+    }
+
+    private CompletableFuture<Response> downloadThumbnail(Request request, Session session) {
+        MediaId id = parseMediaId(request);
+        String method = requireNonNullElse(request.findQueryParameter("method"), "scale");
+        int width = request.getQueryInteger("width", 0, Integer.MAX_VALUE);
+        int height = request.getQueryInteger("height", 0, Integer.MAX_VALUE);
+        if (width == 0 || height == 0 || !(method.equals("scale") || method.equals("crop"))) {
+            throw MatrixException.createInvalidParameterError(
+                    "query parameters width and height must be positive, and method must be crop or scale");
+        }
+        ThumbnailSize size = ThumbnailSize.selectSize(width, height, method.equals("crop"));
+        return openFile(request, session, id)
+                .thenCompose(_ -> thumbnails.getThumbnail(id, size, session.userId()))
+                .thenApply(MediaResponses::createThumbnail);
+    }
+
+    private CompletableFuture<MediaManifest> openFile(Request request, Session session, MediaId id) {
+        int timeoutMillis = request.getQueryInteger("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+        return service.openFile(id, session.userId(), timeoutMillis)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure.getCause() instanceof MediaTooLargeException cause
+                                ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))
+                                : failure))
+                .thenApply(manifest -> manifest.orElseThrow(() -> new MatrixException(
+                        504,
+                        "M_NOT_YET_UPLOADED",
+                        "the file has not reached this server yet; it will come when a server that has it is reachable",
+                        RETRY_AFTER_MILLIS)));
+    }
+
+    private static MediaId parseMediaId(Request request) {
+        try {
+            return new MediaId(request.getPathParameter("mediaId"));
+        } catch (MalformedDataException e) {
+            throw MatrixException.createNotFoundError("no such file: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.dunmore.weft.server.media;
+
+import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.storage.DataDirectories;
+
+/** The attachments in a data directory or a backup. */
+public record MediaDirectory(Path dataDirectory) {
+    /** Each file counts as at least this much toward a quota, which bounds the number of files. */
+    private static final int MIN_CHARGED_BYTES = 64 << 10;
+
+    /** Files leave this much of the disk to messages. */
+    private static final long RESERVED_DISK_BYTES = 256 << 20;
+
+    static long getChargedBytes(long length) {
+        return Math.max(length, MIN_CHARGED_BYTES);
+    }
+
+    /** Returns the directory of this server's own uploads, each named by its media ID. */
+    Path getUploads() {
+        return dataDirectory.resolve("media/uploads");
+    }
+
+    /** Returns the directory of files that can be fetched or computed again. */
+    Path getCache() {
+        return dataDirectory.resolve("media/cache");
+    }
+
+    /** Returns the directory of unfinished uploads. */
+    Path getIncoming() {
+        return dataDirectory.resolve("media/incoming");
+    }
+
+    boolean hasFreeSpace(long byteCount) {
+        return dataDirectory.toFile().getUsableSpace() - byteCount >= RESERVED_DISK_BYTES;
+    }
+
+    /** Copies and syncs the uploads. The server may be running. */
+    public void copyUploads(Path targetDataDirectory) throws IOException {
+        Path target = new MediaDirectory(targetDataDirectory).getUploads();
+        List<Path> files = listUploads();
+        for (Path file : files) {
+            DataDirectories.createPrivateDirectory(target);
+            try {
+                DurableFiles.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+            } catch (NoSuchFileException _) {
+                // The file was erased after the listing.
+            }
+        }
+        if (!files.isEmpty()) {
+            DurableFiles.syncPath(target);
+        }
+    }
+
+    /** Returns the number of uploads. Throws {@link ConfigException} if one does not match its media ID. */
+    public int verifyUploads() throws IOException {
+        List<Path> paths = listUploads();
+        for (Path path : paths) {
+            try (MediaFile file = MediaFile.openForReading(path)) {
+                MediaManifest manifest = file.readManifest(new MediaId(String.valueOf(path.getFileName())));
+                requireRule(file.findValidLength(manifest) == manifest.length(), "a block does not match its hash");
+            } catch (MalformedDataException e) {
+                throw new ConfigException(
+                        "the upload " + dataDirectory.relativize(path) + " is damaged: " + e.getMessage()
+                                + "; replace it from a backup, or delete it",
+                        e);
+            }
+        }
+        return paths.size();
+    }
+
+    private List<Path> listUploads() throws IOException {
+        return Files.notExists(getUploads()) ? List.of() : DataDirectories.listEntries(getUploads());
+    }
+}

@@ -1,0 +1,115 @@
+package org.dunmore.weft.server.media;
+
+import static java.util.Objects.requireNonNull;
+import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.server.config.DurableFiles;
+
+/** An open file of the media directory. A complete one holds the content, the manifest, and the manifest's length in 4 bytes. */
+final class MediaFile implements AutoCloseable {
+    private final Path path;
+    private final FileChannel channel;
+
+    private MediaFile(Path path, StandardOpenOption... options) throws IOException {
+        this.path = path;
+        channel = FileChannel.open(path, options);
+    }
+
+    static MediaFile openForReading(Path path) throws IOException {
+        return new MediaFile(path, StandardOpenOption.READ);
+    }
+
+    static MediaFile openForWriting(Path path) throws IOException {
+        return new MediaFile(path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE);
+    }
+
+    int getLength() throws IOException {
+        return Math.toIntExact(channel.size());
+    }
+
+    /** Returns the length of a complete file's content. */
+    int readContentLength() throws IOException {
+        int manifestEnd = getLength() - Integer.BYTES;
+        int manifestLength = ByteReader.getInt(readBytes(manifestEnd, Integer.BYTES), 0);
+        requireRule(
+                manifestLength > 0 && manifestLength <= MediaMessage.Reply.MAX_BYTES,
+                "the manifest's length is invalid");
+        return manifestEnd - manifestLength;
+    }
+
+    /** Throws {@link MalformedDataException} if the manifest does not match {@code id} or the file's length. */
+    MediaManifest readManifest(MediaId id) throws IOException {
+        int contentLength = readContentLength();
+        MediaManifest manifest =
+                MediaManifest.decode(readBytes(contentLength, getLength() - Integer.BYTES - contentLength), id);
+        requireRule(manifest.length() == contentLength, "the content's length does not match the manifest");
+        return manifest;
+    }
+
+    byte[] readBytes(int offset, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        while (buffer.hasRemaining()) {
+            requireRule(
+                    offset >= 0 && channel.read(buffer, (long) offset + buffer.position()) >= 0,
+                    "the file is truncated");
+        }
+        return buffer.array();
+    }
+
+    /** Returns whether the block that contains {@code offset} has the hash in {@code manifest}. */
+    boolean isBlockValid(MediaManifest manifest, int offset) throws IOException {
+        int startOffset = offset - offset % MediaManifest.BLOCK_BYTES;
+        return manifest.matchesBlock(startOffset, readBytes(startOffset, manifest.getBlockEnd(offset) - startOffset));
+    }
+
+    /** Returns the length of the content before the first complete block with a wrong hash. */
+    int findValidLength(MediaManifest manifest) throws IOException {
+        int length = Math.min(getLength(), manifest.length());
+        for (int offset = 0;
+                offset < length && manifest.getBlockEnd(offset) <= length;
+                offset += MediaManifest.BLOCK_BYTES) {
+            if (!isBlockValid(manifest, offset)) {
+                return offset;
+            }
+        }
+        return length;
+    }
+
+    void appendBytes(byte[] bytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        while (buffer.hasRemaining()) {
+            channel.write(buffer, channel.size());
+        }
+    }
+
+    void truncateFile(int length) throws IOException {
+        channel.truncate(length);
+    }
+
+    /** Appends {@code manifest} to the content, and durably renames the file to {@code target}. */
+    void completeFile(MediaManifest manifest, Path target) throws IOException {
+        byte[] encoded = manifest.encode();
+        appendBytes(
+                new ByteWriter().writeBytes(encoded).writeInt(encoded.length).toByteArray());
+        channel.force(true);
+        Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(requireNonNull(target.getParent()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,232 @@
+package org.dunmore.weft.server.media;
+
+import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.federation.media.MediaFiles;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.config.MediaConfig;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The uploads, cached files and thumbnails on the disk. Call it on the event loop; a worker does the I/O. */
+final class MediaStore implements MediaFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(MediaStore.class);
+    private static final String PARTIAL_SUFFIX = ".partial";
+
+    private final MediaDirectory directory;
+    private final MediaConfig config;
+    private final UploadLedger ledger;
+    private final MediaWorker worker;
+
+    /** Belongs to the worker's thread. */
+    private @Nullable MediaCache loadedCache;
+
+    MediaStore(MediaDirectory directory, MediaConfig config, UploadLedger ledger, MediaWorker worker) {
+        this.directory = directory;
+        this.config = config;
+        this.ledger = ledger;
+        this.worker = worker;
+    }
+
+    static MatrixException createDiskFullError() {
+        return new MatrixException(
+                507,
+                "ORG.DUNMORE.WEFT_DISK_FULL",
+                "the server has no disk space for this file; retry after the operator frees space");
+    }
+
+    @Override
+    public @Nullable String findUploader(MediaId id) {
+        UploadLedger.Entry entry = ledger.findEntry(id);
+        return entry == null ? null : entry.userId();
+    }
+
+    @Override
+    public long getMaxFetchedBytes() {
+        return Math.min(config.maxFileBytes(), config.cacheBytes());
+    }
+
+    @Override
+    public CompletableFuture<Optional<MediaManifest>> findManifest(MediaId id) {
+        return worker.submitTask(() -> {
+            Path path = findPath(id);
+            if (path == null) {
+                return Optional.empty();
+            }
+            try (MediaFile file = MediaFile.openForReading(path)) {
+                return Optional.of(file.readManifest(id));
+            } catch (MalformedDataException e) {
+                discardDamagedFile(id, path);
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** Verifies each block when its first byte is read. */
+    @Override
+    public CompletableFuture<byte[]> readRange(MediaId id, int offset, int length) {
+        return worker.submitTask(() -> {
+            Path path = requirePath(id);
+            try (MediaFile file = MediaFile.openForReading(path)) {
+                requireRule(
+                        length > 0 && (long) offset + length <= file.readContentLength(),
+                        "the range is outside the file");
+                int blockOffset = Math.ceilDiv(offset, MediaManifest.BLOCK_BYTES) * MediaManifest.BLOCK_BYTES;
+                if (blockOffset < offset + length && !file.isBlockValid(file.readManifest(id), blockOffset)) {
+                    discardDamagedFile(id, path);
+                    throw new MalformedDataException("a stored block does not match its hash");
+                }
+                return file.readBytes(offset, length);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Integer> openPartialFile(MediaId id, MediaManifest manifest) {
+        return worker.submitTask(() -> {
+            MediaCache cache = getCache();
+            cache.pinEntry(id + PARTIAL_SUFFIX);
+            if (!cache.tryReserveEntry(id + PARTIAL_SUFFIX, manifest.length())) {
+                throw createDiskFullError();
+            }
+            try (MediaFile file = MediaFile.openForWriting(cache.accessEntry(id + PARTIAL_SUFFIX))) {
+                int validLength = file.findValidLength(manifest);
+                file.truncateFile(validLength);
+                completeIfWhole(id, manifest, file);
+                return validLength;
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> appendRange(MediaId id, MediaManifest manifest, int offset, byte[] bytes) {
+        return worker.submitAction(() -> {
+            if (!directory.hasFreeSpace(bytes.length)) {
+                throw createDiskFullError();
+            }
+            try (MediaFile file = MediaFile.openForWriting(getCache().accessEntry(id + PARTIAL_SUFFIX))) {
+                requireRule(file.getLength() == offset, "the range does not continue the partial file");
+                file.appendBytes(bytes);
+                if (offset + bytes.length == manifest.getBlockEnd(offset) && !file.isBlockValid(manifest, offset)) {
+                    file.truncateFile(offset - offset % MediaManifest.BLOCK_BYTES);
+                    throw new MalformedDataException("a received block does not match its hash");
+                }
+                completeIfWhole(id, manifest, file);
+            }
+        });
+    }
+
+    @Override
+    public void closePartialFile(MediaId id) {
+        var _ = worker.submitAction(() -> getCache().unpinEntry(id + PARTIAL_SUFFIX));
+    }
+
+    @Override
+    public CompletableFuture<?> deleteFile(MediaId id) {
+        ledger.removeEntry(id);
+        return worker.submitAction(() -> {
+            if (Files.deleteIfExists(directory.getUploads().resolve(id.text()))) {
+                DurableFiles.syncPath(directory.getUploads());
+            }
+            MediaCache cache = getCache();
+            cache.deleteEntry(id.text());
+            cache.deleteEntry(id + PARTIAL_SUFFIX);
+            for (ThumbnailSize size : ThumbnailSize.values()) {
+                cache.deleteEntry(getThumbnailName(id, size));
+            }
+            DurableFiles.syncPath(directory.getCache());
+        });
+    }
+
+    CompletableFuture<Path> locateFile(MediaId id) {
+        return worker.submitTask(() -> requirePath(id));
+    }
+
+    CompletableFuture<Optional<byte[]>> findThumbnail(MediaId id, ThumbnailSize size) {
+        return worker.submitTask(() -> {
+            Path path = getCache().accessEntry(getThumbnailName(id, size));
+            byte[] stored = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+            // A thumbnail is not synced, so the hash at its end detects the result of a power loss.
+            byte[] image = Arrays.copyOf(stored, Math.max(0, stored.length - Sha256.BYTES));
+            return Arrays.equals(Sha256.hash(image), 0, Sha256.BYTES, stored, image.length, stored.length)
+                    ? Optional.of(image)
+                    : Optional.empty();
+        });
+    }
+
+    /** Does nothing if the file has been deleted meanwhile. */
+    void storeThumbnail(MediaId id, ThumbnailSize size, byte[] image) {
+        var _ = worker.submitAction(() -> {
+            String name = getThumbnailName(id, size);
+            if (findPath(id) != null && getCache().tryReserveEntry(name, image.length)) {
+                Files.write(
+                        getCache().accessEntry(name),
+                        new ByteWriter()
+                                .writeBytes(image)
+                                .writeBytes(Sha256.hash(image))
+                                .toByteArray());
+            }
+        });
+    }
+
+    private MediaCache getCache() throws IOException {
+        if (loadedCache == null) {
+            DataDirectories.createPrivateDirectory(directory.getCache());
+            MediaCache cache = new MediaCache(directory, config.cacheBytes());
+            cache.loadEntries();
+            loadedCache = cache;
+        }
+        return loadedCache;
+    }
+
+    private @Nullable Path findPath(MediaId id) throws IOException {
+        Path upload = directory.getUploads().resolve(id.text());
+        Path path = Files.exists(upload) ? upload : getCache().accessEntry(id.text());
+        return Files.exists(path) ? path : null;
+    }
+
+    private Path requirePath(MediaId id) throws IOException {
+        Path path = findPath(id);
+        if (path == null) {
+            throw MatrixException.createNotFoundError("the file was deleted during the request");
+        }
+        return path;
+    }
+
+    private void completeIfWhole(MediaId id, MediaManifest manifest, MediaFile file) throws IOException {
+        if (file.getLength() == manifest.length()) {
+            MediaCache cache = getCache();
+            file.completeFile(manifest, cache.accessEntry(id.text()));
+            cache.deleteEntry(id + PARTIAL_SUFFIX);
+            cache.recordEntry(id.text(), manifest.length());
+        }
+    }
+
+    /** Turns the file into a partial one, so that the next request fetches the rest from a peer. */
+    private void discardDamagedFile(MediaId id, Path path) throws IOException {
+        LOG.error("{} does not match its media ID; it will be fetched from another server that has it", path);
+        MediaCache cache = getCache();
+        cache.recordEntry(id + PARTIAL_SUFFIX, Files.size(path));
+        Files.move(path, cache.accessEntry(id + PARTIAL_SUFFIX), StandardCopyOption.REPLACE_EXISTING);
+        cache.deleteEntry(id.text());
+    }
+
+    private static String getThumbnailName(MediaId id, ThumbnailSize size) {
+        return id + "." + size.name();
+    }
+}

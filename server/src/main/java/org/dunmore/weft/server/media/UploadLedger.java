@@ -1,0 +1,122 @@
+package org.dunmore.weft.server.media;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.server.config.MediaConfig;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+
+/** Who uploaded each of this server's files, and the quotas that they take. Use it on the event loop. */
+final class UploadLedger {
+    /** The account of all users together. */
+    private static final String SERVER_ACCOUNT = "";
+
+    record Entry(MediaId id, String userId, long chargedBytes, long uploadedMillis) {}
+
+    private final KeyValueStore store;
+    private final MediaConfig config;
+
+    /** The bytes of unfinished uploads. */
+    private final Map<String, Long> reservedBytesByAccount = new HashMap<>();
+
+    UploadLedger(KeyValueStore store, MediaConfig config) {
+        this.store = store;
+        this.config = config;
+    }
+
+    /** Throws {@link MatrixException} if {@code byteCount} more bytes would exceed a quota. */
+    void reserveBytes(String userId, long byteCount) {
+        requireQuota(
+                userId, byteCount, config.userQuotaBytes(), "this user's uploads would exceed media.user_quota_mib");
+        requireQuota(
+                SERVER_ACCOUNT,
+                byteCount,
+                config.uploadQuotaBytes(),
+                "this server's uploads would exceed media.upload_quota_mib");
+        releaseBytes(userId, -byteCount);
+    }
+
+    void releaseBytes(String userId, long byteCount) {
+        for (String account : List.of(userId, SERVER_ACCOUNT)) {
+            reservedBytesByAccount.merge(account, -byteCount, Long::sum);
+            reservedBytesByAccount.remove(account, 0L);
+        }
+    }
+
+    void addEntry(Entry entry) {
+        store.put(
+                createEntryKey(entry.id),
+                new ByteWriter()
+                        .writeString(entry.userId)
+                        .writeLong(entry.chargedBytes)
+                        .writeLong(entry.uploadedMillis)
+                        .toByteArray());
+        addUsage(entry.userId, entry.chargedBytes);
+    }
+
+    void removeEntry(MediaId id) {
+        Entry entry = findEntry(id);
+        if (entry != null) {
+            store.delete(createEntryKey(id));
+            addUsage(entry.userId, -entry.chargedBytes);
+        }
+    }
+
+    @Nullable
+    Entry findEntry(MediaId id) {
+        byte[] value = store.get(createEntryKey(id));
+        if (value == null) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        return new Entry(id, reader.readTrustedString(), reader.readLong(), reader.readLong());
+    }
+
+    /** Returns up to {@code maxCount} entries that follow {@code previousId}, or the first ones if it is null. */
+    List<Entry> listEntries(@Nullable MediaId previousId, int maxCount) {
+        byte[] previousKey = previousId == null ? Table.MEDIA_UPLOADS.createKey() : createEntryKey(previousId);
+        byte[] endKey = {(byte) (previousKey[0] + 1)};
+        return store.listKeys(Arrays.copyOf(previousKey, previousKey.length + 1), endKey, maxCount).stream()
+                .map(key -> requireNonNull(findEntry(MediaId.read(new ByteReader(key, 1, key.length)))))
+                .toList();
+    }
+
+    private void requireQuota(String account, long byteCount, long quotaBytes, String problem) {
+        if (getUsage(account) + reservedBytesByAccount.getOrDefault(account, 0L) + byteCount > quotaBytes) {
+            throw new MatrixException(
+                    403,
+                    "ORG.DUNMORE.WEFT_QUOTA_EXCEEDED",
+                    problem + " = " + (quotaBytes >> 20) + "; redacting a message frees its file");
+        }
+    }
+
+    private long getUsage(String account) {
+        byte[] value = store.get(createUsageKey(account));
+        return value == null ? 0 : ByteReader.getLong(value, 0);
+    }
+
+    private void addUsage(String userId, long byteCount) {
+        for (String account : List.of(userId, SERVER_ACCOUNT)) {
+            store.put(
+                    createUsageKey(account),
+                    new ByteWriter().writeLong(getUsage(account) + byteCount).toByteArray());
+        }
+    }
+
+    private static byte[] createEntryKey(MediaId id) {
+        return Table.MEDIA_UPLOADS.startKey().writeBytes(id.toBytes()).toByteArray();
+    }
+
+    private static byte[] createUsageKey(String account) {
+        return Table.MEDIA_USAGE.startKey().writeString(account).toByteArray();
+    }
+}

@@ -1,0 +1,167 @@
+package org.dunmore.weft.server.media;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.BodySink;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.storage.DataDirectories;
+
+/** Streams uploads to the disk. One is confirmed when its file and its ledger entry are durable. */
+final class Uploads {
+    private static final int MAX_CONCURRENT_UPLOADS_PER_USER = 16;
+    private static final long BUSY_RETRY_MILLIS = 1000;
+
+    private final ServerContext context;
+    private final MediaDirectory directory;
+    private final UploadLedger ledger;
+    private final MediaWorker worker;
+    private final Map<String, Integer> uploadCountsByUser = new HashMap<>();
+    private long lastUploadNumber;
+
+    Uploads(ServerContext context, MediaDirectory directory, UploadLedger ledger, MediaWorker worker) {
+        this.context = context;
+        this.directory = directory;
+        this.ledger = ledger;
+        this.worker = worker;
+        if (Files.exists(directory.getIncoming())) {
+            var _ = worker.submitAction(() -> DataDirectories.deleteDirectory(directory.getIncoming()));
+        }
+    }
+
+    /** Throws {@link MatrixException} if the head of {@code request} already exceeds a limit. */
+    BodySink openUpload(Request request, String userId) {
+        if (uploadCountsByUser.getOrDefault(userId, 0) >= MAX_CONCURRENT_UPLOADS_PER_USER) {
+            throw MatrixException.createLimitExceededError(
+                    "the user has " + MAX_CONCURRENT_UPLOADS_PER_USER + " unfinished uploads", BUSY_RETRY_MILLIS);
+        }
+        Upload upload = new Upload(
+                userId,
+                JsonFields.requireMaxBytes(
+                        "Content-Type",
+                        requireNonNullElse(request.findHeader("content-type"), ""),
+                        MediaManifest.MAX_TEXT_BYTES),
+                JsonFields.requireMaxBytes(
+                        "filename",
+                        requireNonNullElse(request.findQueryParameter("filename"), ""),
+                        MediaManifest.MAX_TEXT_BYTES));
+        upload.reserveLength(Long.parseLong(requireNonNullElse(request.findHeader("content-length"), "0")));
+        uploadCountsByUser.merge(userId, 1, Integer::sum);
+        return upload;
+    }
+
+    private final class Upload implements BodySink {
+        private final String userId;
+        private final String contentType;
+        private final String fileName;
+        private final Path path = directory.getIncoming().resolve(Long.toString(++lastUploadNumber));
+        private int receivedLength;
+        private long reservedBytes;
+        private boolean ended;
+
+        /** Belongs to the worker's thread. */
+        private boolean lacksSpace;
+
+        Upload(String userId, String contentType, String fileName) {
+            this.userId = userId;
+            this.contentType = contentType;
+            this.fileName = fileName;
+        }
+
+        @Override
+        public CompletableFuture<?> writeBytes(byte[] bytes) {
+            reserveLength((long) receivedLength + bytes.length);
+            receivedLength += bytes.length;
+            return worker.submitAction(() -> {
+                lacksSpace |= !directory.hasFreeSpace(bytes.length);
+                if (!lacksSpace) {
+                    try (MediaFile file = openFile()) {
+                        file.appendBytes(bytes);
+                    }
+                }
+            });
+        }
+
+        @Override
+        public CompletableFuture<Response> finishBody() {
+            ended = true;
+            return worker.submitTask(this::completeFile)
+                    .whenComplete((_, _) -> releaseResources())
+                    .thenApply(id -> {
+                        ledger.addEntry(new UploadLedger.Entry(
+                                id, userId, reservedBytes, context.time().getWallMillis()));
+                        return Response.fromJson(Map.of("content_uri", "mxc://" + context.serverName() + "/" + id));
+                    });
+        }
+
+        @Override
+        public void abortBody() {
+            if (!ended) {
+                ended = true;
+                releaseResources();
+            }
+        }
+
+        void reserveLength(long length) {
+            long maxBytes = context.config().media().maxFileBytes();
+            long chargedBytes = MediaDirectory.getChargedBytes(length);
+            if (chargedBytes > maxBytes) {
+                throw MatrixException.createTooLargeError("the file exceeds media.max_file_mib = " + (maxBytes >> 20));
+            }
+            if (chargedBytes > reservedBytes) {
+                ledger.reserveBytes(userId, chargedBytes - reservedBytes);
+                reservedBytes = chargedBytes;
+            }
+        }
+
+        private void releaseResources() {
+            ledger.releaseBytes(userId, reservedBytes);
+            uploadCountsByUser.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1);
+            var _ = worker.submitAction(() -> Files.deleteIfExists(path));
+        }
+
+        private MediaFile openFile() throws IOException {
+            DataDirectories.createPrivateDirectory(directory.getIncoming());
+            return MediaFile.openForWriting(path);
+        }
+
+        private MediaId completeFile() throws IOException {
+            if (lacksSpace) {
+                throw MediaStore.createDiskFullError();
+            }
+            try (MediaFile file = openFile()) {
+                if (file.getLength() != receivedLength) {
+                    throw new IOException(
+                            path + " has " + file.getLength() + " of " + receivedLength + " received bytes");
+                }
+                ByteWriter blockHashes = new ByteWriter();
+                for (int offset = 0; offset < receivedLength; offset += MediaManifest.BLOCK_BYTES) {
+                    blockHashes.writeBytes(Sha256.hash(
+                            file.readBytes(offset, Math.min(MediaManifest.BLOCK_BYTES, receivedLength - offset))));
+                }
+                byte[] salt = new byte[MediaManifest.SALT_BYTES];
+                new SecureRandom().nextBytes(salt);
+                MediaManifest manifest =
+                        new MediaManifest(salt, contentType, fileName, receivedLength, blockHashes.toByteArray());
+                MediaId id = manifest.computeId();
+                DataDirectories.createPrivateDirectory(directory.getUploads());
+                file.completeFile(manifest, directory.getUploads().resolve(id.text()));
+                return id;
+            }
+        }
+    }
+}

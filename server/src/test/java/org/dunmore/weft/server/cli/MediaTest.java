@@ -1,0 +1,281 @@
+package org.dunmore.weft.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import javax.imageio.ImageIO;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.junit.jupiter.api.Test;
+
+class MediaTest extends FederationFixture {
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final byte[] CONTENT = createContent(700_000);
+
+    @Test
+    void onlyReadersOfAVerifiedCitationGetTheFile() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
+        assertThat(downloadFile(federation.createClient("north", "invalid"), uri)
+                        .statusCode())
+                .isEqualTo(401);
+        citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        assertThat(listFiles("south")).isEmpty();
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+
+        // Both servers hold the file, and two outsiders who know its ID cite it in a room of their own.
+        JsonClient carol = federation.registerUser("north", "carol");
+        JsonClient dave = federation.registerUser("south", "dave");
+        String otherRoomId = TrainingRun.createRoom(carol, "other");
+        citeFile(carol, otherRoomId, uri);
+        TrainingRun.joinRoom(dave, otherRoomId, "north");
+        citeFile(dave, otherRoomId, uri);
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+        assertThat(downloadFile(dave, uri + "?timeout_ms=1000").statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    void forwardedFileReachesARoomWithoutItsOriginAndOutlastsTheOriginal() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        String eventId = citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        String otherRoomId = TrainingRun.createRoom(bob, "other");
+        citeFile(bob, otherRoomId, uri);
+        federation.addServer("west");
+        JsonClient carol = federation.registerUser("west", "carol");
+        TrainingRun.joinRoom(carol, otherRoomId, "south");
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+
+        redactEvent(eventId);
+        waitUntil(() -> listFiles("north").isEmpty());
+        awaitEqualRooms();
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void erasureDeletesTheFileAndItsThumbnailsEverywhere() throws Exception {
+        JsonClient bob = addSouth();
+        ByteArrayOutputStream image = new ByteArrayOutputStream();
+        ImageIO.write(new BufferedImage(400, 300, BufferedImage.TYPE_INT_RGB), "png", image);
+        String uri = uploadFile(alice, image.toByteArray());
+        String eventId = citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        HttpResponse<byte[]> thumbnail = sendRequest(createRequest(
+                bob, uri.replace("mxc:/", "/_matrix/client/v1/media/thumbnail") + "?width=320&height=240"));
+        assertThat(ImageIO.read(new ByteArrayInputStream(thumbnail.body())).getWidth())
+                .isEqualTo(320);
+        waitUntil(() -> listFiles("south").size() == 2);
+
+        redactEvent(eventId);
+        waitUntil(() -> listFiles("north").isEmpty() && listFiles("south").isEmpty());
+        assertThat(downloadFile(alice, uri).statusCode()).isEqualTo(404);
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void quotasRefuseUploadsAndEvictCachedFiles() throws Exception {
+        restartWithSettings("north", "max_file_mib = 1\nuser_quota_mib = 2");
+        JsonClient bob = addSouth();
+        restartWithSettings("south", "cache_mib = 1");
+        byte[] oversized = createContent((1 << 20) + 1);
+        assertThat(sendRequest(createUpload(alice).POST(BodyPublishers.ofByteArray(oversized)))
+                        .statusCode())
+                .isEqualTo(413);
+        assertThat(sendRequest(createUpload(alice)
+                                .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(oversized))))
+                        .statusCode())
+                .isEqualTo(413);
+        String eventId = "";
+        for (int index = 0; index < 2; index++) {
+            String uri = uploadFile(alice, CONTENT);
+            eventId = citeFile(alice, roomId, uri);
+            awaitEqualRooms();
+            assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+        }
+        assertThat(listFiles("north")).hasSize(2);
+        assertThat(listFiles("south")).hasSize(1);
+
+        HttpResponse<byte[]> refusal = sendRequest(createUpload(alice).POST(BodyPublishers.ofByteArray(CONTENT)));
+        assertThat(refusal.statusCode()).isEqualTo(403);
+        assertThat(refusal.body()).asString(UTF_8).contains("media.user_quota_mib = 2");
+        redactEvent(eventId);
+        waitUntil(() -> listFiles("north").size() == 1);
+        assertThat(uploadFile(alice, CONTENT)).startsWith("mxc://north");
+    }
+
+    @Test
+    void transferResumesAfterTheValidPartOfAPartialFile() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        federation.stopServer("south");
+        Path upload = listFiles("north").getFirst();
+        byte[] partial = Arrays.copyOf(CONTENT, 600_000);
+        partial[300_000]++;
+        Files.write(
+                Files.createDirectories(getMediaDirectory("south").resolve("cache"))
+                        .resolve(upload.getFileName() + ".partial"),
+                partial);
+        // The origin can no longer supply the first block.
+        damageFile(upload, 5);
+        federation.startServer("south");
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+
+        // The origin detects its damage, and then fetches the file back.
+        assertThatThrownBy(() -> downloadFile(alice, uri)).isInstanceOf(IOException.class);
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void activeContentIsServedAsAnOpaqueAttachment() throws Exception {
+        for (String type : List.of(
+                "text/html",
+                "Image/SVG+xml; charset=utf-8",
+                "text/javascript",
+                "image/png,text/html",
+                "application/xml")) {
+            HttpResponse<byte[]> response = downloadFile(
+                    alice,
+                    readUri(sendRequest(createUpload(alice)
+                                    .header("content-type", type)
+                                    .POST(BodyPublishers.ofString("<script>"))))
+                            + "/a%22%0D%0A%C3%A9.html");
+            assertThat(response.headers().map())
+                    .containsEntry("content-type", List.of("application/octet-stream"))
+                    .containsEntry("content-disposition", List.of("attachment; filename*=utf-8''a%22%0D%0A%C3%A9.html"))
+                    .containsEntry("x-content-type-options", List.of("nosniff"));
+            assertThat(response.headers().firstValue("content-security-policy").orElseThrow())
+                    .startsWith("sandbox;");
+        }
+    }
+
+    @Test
+    void rangesAndEmptyFilesAreServed() throws Exception {
+        JsonClient bob = addSouth();
+        String emptyUri = uploadFile(alice, new byte[0]);
+        citeFile(alice, roomId, emptyUri);
+        awaitEqualRooms();
+        assertThat(downloadFile(bob, emptyUri).body()).isEmpty();
+        HttpRequest.Builder request = createDownload(alice, uploadFile(alice, CONTENT));
+        assertThat(sendRequest(request.setHeader("range", "bytes=250000-399999"))
+                        .body())
+                .isEqualTo(Arrays.copyOfRange(CONTENT, 250_000, 400_000));
+        assertThat(sendRequest(request.setHeader("range", "bytes=-10")).body())
+                .isEqualTo(Arrays.copyOfRange(CONTENT, 699_990, 700_000));
+        assertThat(sendRequest(request.setHeader("range", "bytes=700000-")).statusCode())
+                .isEqualTo(416);
+    }
+
+    @Test
+    void backupHoldsTheUploadsAndVerifiesThem() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        Path backup = directory.resolve("backup");
+        assertThat(runOn("north", "backup", backup)).contains("uploaded files: 1");
+        federation.stopServer("north");
+        damageFile(listFiles("north").getFirst(), 600_000);
+        assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContaining("is damaged");
+        runOn("north", "restore", backup);
+        federation.startServer("north");
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+    }
+
+    private void restartWithSettings(String serverName, String settings) throws IOException {
+        federation.stopServer(serverName);
+        federation.editConfig(serverName, "[admin]", "[media]\n" + settings + "\n[admin]");
+        federation.startServer(serverName);
+    }
+
+    private Path getMediaDirectory(String serverName) {
+        return ServerConfig.load(federation.getConfigFile(serverName))
+                .dataDirectory()
+                .resolve("media");
+    }
+
+    private List<Path> listFiles(String serverName) {
+        return Stream.of("uploads", "cache", "incoming")
+                .flatMap(name -> Stream.ofNullable(
+                        getMediaDirectory(serverName).resolve(name).toFile().listFiles()))
+                .flatMap(Arrays::stream)
+                .map(file -> file.toPath())
+                .toList();
+    }
+
+    private void redactEvent(String eventId) {
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+    }
+
+    private static void damageFile(Path path, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[offset]++;
+        Files.write(path, bytes);
+    }
+
+    private static byte[] createContent(int length) {
+        byte[] content = new byte[length];
+        new Random(length).nextBytes(content);
+        return content;
+    }
+
+    private static String citeFile(JsonClient user, String roomId, String uri) {
+        return user.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/" + System.nanoTime(),
+                        Map.of("msgtype", "m.file", "body", "file", "url", uri))
+                .path("event_id")
+                .asString();
+    }
+
+    private static String uploadFile(JsonClient user, byte[] content) throws Exception {
+        return readUri(sendRequest(createUpload(user).POST(BodyPublishers.ofByteArray(content))));
+    }
+
+    private static String readUri(HttpResponse<byte[]> response) {
+        assertThat(response.statusCode()).as(new String(response.body(), UTF_8)).isEqualTo(200);
+        return Json.MAPPER.readTree(response.body()).path("content_uri").asString();
+    }
+
+    private static HttpResponse<byte[]> downloadFile(JsonClient user, String uri) throws Exception {
+        return sendRequest(createDownload(user, uri));
+    }
+
+    private static HttpRequest.Builder createUpload(JsonClient user) {
+        return createRequest(user, "/_matrix/media/v3/upload");
+    }
+
+    private static HttpRequest.Builder createDownload(JsonClient user, String uri) {
+        return createRequest(user, uri.replace("mxc:/", "/_matrix/client/v1/media/download"));
+    }
+
+    private static HttpRequest.Builder createRequest(JsonClient user, String path) {
+        return HttpRequest.newBuilder(URI.create(user.baseUrl()).resolve(path))
+                .header("authorization", "Bearer " + user.token());
+    }
+
+    private static HttpResponse<byte[]> sendRequest(HttpRequest.Builder request) throws Exception {
+        return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+}

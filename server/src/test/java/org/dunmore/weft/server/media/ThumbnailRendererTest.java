@@ -1,0 +1,101 @@
+package org.dunmore.weft.server.media;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.awt.Rectangle;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import javax.imageio.ImageIO;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.server.http.MatrixException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ThumbnailRendererTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void thumbnailsKeepTheAspectRatioAndAreNeverEnlarged() throws IOException {
+        for (String format : List.of("jpeg", "png", "gif")) {
+            byte[] image = encodeImage(format, 700, 350);
+            assertThat(renderImage(image, ThumbnailSize.SCALE_320).getData().getBounds())
+                    .isEqualTo(new Rectangle(320, 160));
+            assertThat(renderImage(image, ThumbnailSize.CROP_32).getData().getBounds())
+                    .isEqualTo(new Rectangle(32, 32));
+            assertThat(renderImage(image, ThumbnailSize.SCALE_800).getData().getBounds())
+                    .isEqualTo(new Rectangle(700, 350));
+        }
+    }
+
+    @Test
+    void exifOrientationIsApplied() throws IOException {
+        byte[] image = encodeImage("jpeg", 80, 40);
+        byte[] exif = HexFormat.of().parseHex("ffd8ffe1001e4578696600004d4d002a000000080001011200030000000100060000");
+        BufferedImage thumbnail = renderImage(
+                new ByteWriter()
+                        .writeBytes(exif)
+                        .writeBytes(image, 2, image.length - 2)
+                        .toByteArray(),
+                ThumbnailSize.SCALE_320);
+        assertThat(thumbnail.getData().getBounds()).isEqualTo(new Rectangle(40, 80));
+        assertThat(thumbnail.getRGB(36, 3) & 0xFF)
+                .as("the white corner, turned clockwise")
+                .isGreaterThan(200);
+    }
+
+    @Test
+    void imagesThatExpandEnormouslyAreRefusedByTheirHeader() throws IOException {
+        byte[] png = encodeImage("png", 16, 16);
+        ByteBuffer.wrap(png).putInt(16, 15_000).putInt(20, 15_000);
+        byte[] progressiveJpeg = encodeImage("jpeg", 16, 16);
+        int frameOffset = HexFormat.of().formatHex(progressiveJpeg).indexOf("ffc00011") / 2;
+        ByteBuffer.wrap(progressiveJpeg).put(frameOffset + 1, (byte) 0xC2).putInt(frameOffset + 5, 4000 << 16 | 4000);
+        for (byte[] image : List.of(png, progressiveJpeg)) {
+            assertThatThrownBy(() -> renderImage(image, ThumbnailSize.CROP_96))
+                    .isInstanceOf(MatrixException.class)
+                    .hasMessageContaining("the limits for a thumbnail");
+        }
+    }
+
+    @Test
+    void mutatedImagesAreRenderedOrRefused() throws IOException {
+        Random random = new Random(1);
+        for (String format : List.of("jpeg", "png", "gif")) {
+            byte[] original = encodeImage(format, 16, 16);
+            for (int index = 0; index < 200; index++) {
+                byte[] image = original.clone();
+                image[random.nextInt(image.length)] = (byte) random.nextInt();
+                try {
+                    assertThat(renderImage(image, ThumbnailSize.SCALE_96).getWidth())
+                            .isBetween(1, 96);
+                } catch (MatrixException refusal) {
+                    assertThat(refusal.toResponse().status()).isIn(400, 413);
+                }
+            }
+        }
+    }
+
+    private BufferedImage renderImage(byte[] image, ThumbnailSize size) throws IOException {
+        return ImageIO.read(new ByteArrayInputStream(
+                ThumbnailRenderer.renderThumbnail(Files.write(directory.resolve("image"), image), size)));
+    }
+
+    /** Returns a black image with a white square at the top left. */
+    private static byte[] encodeImage(String format, int width, int height) throws IOException {
+        BufferedImage image = new BufferedImage(width, height, BufferedImage.TYPE_INT_RGB);
+        image.createGraphics().fillRect(0, 0, 8, 8);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ImageIO.write(image, format, bytes);
+        return bytes.toByteArray();
+    }
+}

@@ -1,0 +1,50 @@
+/** @typedef {{blob: Blob, width: number, height: number}} ScaledPhoto */
+
+const PHOTO_SIDE_PIXELS = 1600;
+const THUMBNAIL_SIDE_PIXELS = 320;
+const JPEG_QUALITY = 0.75;
+
+/** A conversion would lose the animation of a GIF file and the precision of a drawing. */
+const PHOTO_TYPE = /^image\/(jpeg|png|webp|avif|heic|heif|bmp)$/;
+
+/**
+ * Returns a smaller copy of a photo and its thumbnail, both without metadata such as the location. Returns null for
+ * any other file, and if the browser cannot decode it.
+ * @param {File} file
+ */
+export async function shrinkPhoto(file) {
+  const bitmap = PHOTO_TYPE.test(file.type) ? await createImageBitmap(file).catch(() => null) : null;
+  if (!bitmap) return null;
+  try {
+    return {
+      photo: await scaleBitmap(bitmap, PHOTO_SIDE_PIXELS),
+      thumbnail: await scaleBitmap(bitmap, THUMBNAIL_SIDE_PIXELS),
+    };
+  } finally {
+    bitmap.close();
+  }
+}
+
+/**
+ * @param {ImageBitmap} bitmap
+ * @param {number} maxSidePixels
+ * @returns {Promise<ScaledPhoto>}
+ */
+function scaleBitmap(bitmap, maxSidePixels) {
+  const scale = Math.min(1, maxSidePixels / Math.max(bitmap.width, bitmap.height));
+  const [width, height] = [bitmap.width, bitmap.height].map((side) => Math.max(1, Math.round(side * scale)));
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  // JPEG has no transparency, and would show it as black.
+  context.fillStyle = "white";
+  context.fillRect(0, 0, width, height);
+  context.imageSmoothingQuality = "high";
+  context.drawImage(bitmap, 0, 0, width, height);
+  return new Promise((resolve, reject) =>
+    canvas.toBlob(
+      (blob) => (blob ? resolve({ blob, width, height }) : reject(new Error("the browser cannot encode the photo"))),
+      "image/jpeg",
+      JPEG_QUALITY,
+    ),
+  );
+}
