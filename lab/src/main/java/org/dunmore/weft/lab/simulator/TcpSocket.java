@@ -21,6 +21,9 @@ final class TcpSocket {
     private static final int MIN_WINDOW_BYTES = 4 * PACKET_PAYLOAD_BYTES;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
 
+    /** The initial window of packaging/initial-window.sh, which a server uses after its probe. */
+    private static final int MAX_PROBED_WINDOW_BYTES = 512 * PACKET_PAYLOAD_BYTES;
+
     /** The server's TCP_NOTSENT_LOWAT. */
     private static final int SEND_BUFFER_BYTES = 8 << 10;
 
@@ -74,6 +77,7 @@ final class TcpSocket {
     private boolean reading = true;
     private boolean timerSet;
     private boolean lossPending;
+    private boolean probed;
     private int retryCount;
     private int windowBytes = 10 * PACKET_PAYLOAD_BYTES;
 
@@ -250,6 +254,13 @@ final class TcpSocket {
         }
         retryCount = 0;
         boolean usesWindow = 2 * (sentOffset - acknowledgedOffset) >= windowBytes;
+        if (usesWindow && !probed) {
+            // The first burst measures the link. A queue lowers the estimate, which is otherwise half of the rate.
+            probed = true;
+            long queuedBytes = route.link.getQueueMicros(queue.getNowMicros()) * route.link.bitsPerSecond / 8_000_000;
+            long estimateBytes = getMaxWindowBytes() / 4L * windowBytes / (windowBytes + 2 * queuedBytes);
+            windowBytes = Math.clamp(estimateBytes, windowBytes, MAX_PROBED_WINDOW_BYTES);
+        }
         acknowledgedOffset = Math.max(acknowledgedOffset, offset);
         while (!unacknowledgedSegments.isEmpty() && unacknowledgedSegments.element().endOffset <= offset) {
             Segment segment = unacknowledgedSegments.remove();

@@ -34,10 +34,10 @@ class TcpSocketTest {
                 .isBetween(4_140_000L, 4_400_000L);
     }
 
-    /** {@code realMillis} is when the last transfer of {@code LinkBenchmark} ends with the kernel's BBR. */
+    /** {@code realMillis} is when the last transfer of {@code LinkBenchmark} ends with the kernel's BBR. The first row has a probed start. */
     @ParameterizedTest
     @CsvSource({
-        "10, 600, 0.001, 1, 29600",
+        "10, 600, 0.001, 1, 24200",
         "10, 600, 0.001, 4, 26100",
         "1, 700, 0.01, 1, 25000",
         "1, 700, 0.01, 4, 24600",
