@@ -96,10 +96,23 @@ class StorageTest(ClusterTestCase):
             self.assertEqual({key: body for key, body in bodies.items() if key in sent}, expected_bodies)
         expected_contents = sent | dict.fromkeys(redacted_ids, {})
         for server in range(self.server_count):
+            exported = self.export_contents(server, room_id)
+            self.assertEqual([key for key in sent.keys() - redacted_ids if exported.get(key) != sent[key]], [])
             wait_until(
                 f"server {server} exports all content but the redacted",
                 lambda: expected_contents.items() <= self.export_contents(server, room_id).items(),
             )
+
+    def test_redaction_after_a_ban_erases_the_text_on_the_banned_server_too(self):
+        users = self.register_users("user")[:3]
+        room_id = self.create_public_room(users)
+        event_id = users[1].send_message(room_id, "patient data")
+        await_event(room_id, event_id, users)
+        users[0].change_membership(room_id, "ban", users[1])
+        users[0].redact_event(room_id, event_id)
+
+        for server in range(3):
+            wait_until(f"server {server} erases", lambda: self.export_contents(server, room_id)[event_id] == {})
 
     def test_server_that_was_removed_inside_a_gap_gets_nothing_after_its_removal(self):
         generator = random.Random(SEED)

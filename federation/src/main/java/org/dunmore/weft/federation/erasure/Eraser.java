@@ -124,25 +124,29 @@ public final class Eraser {
                         target,
                         local ? Timing.NOW : Timing.AFTER_DELAY,
                         ownTarget ? null : () -> requests.requestProof(room, redaction.getPosition(), target));
-            case SUPPRESSED -> new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
+            case SUPPRESSED -> {
+                requests.cancelRequest(room, redaction.getPosition(), target);
+                yield new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
+            }
             case INVALID -> null;
         };
     }
 
     private final class AnswerListener implements ProofRequests.Listener {
         @Override
-        public void onAnswered(Room room, int redactionPosition, int targetPosition, @Nullable ErasureProof proof) {
-            StoredEvent target = room.getEvent(targetPosition);
-            // A demotion may have suppressed the redaction since the request.
-            Redactions.Effect effect =
-                    views.apply(room).getRedactions().computeEffect(room.getEvent(redactionPosition), target);
-            if (proof == null) {
-                confirmer.removeEntry(room, redactionPosition);
-            } else if (effect == Redactions.Effect.APPLIED && target.getErasureProof() == null) {
-                room.eraseContent(targetPosition, proof);
-                requestedIds.add(target.getId());
-                republisher.addEntry(room, targetPosition);
+        public void onProof(Room room, StoredEvent target, ErasureProof proof, boolean received) {
+            if (target.getErasureProof() == null) {
+                room.eraseContent(target.getPosition(), proof);
+                republisher.addEntry(room, target.getPosition());
+                if (received) {
+                    requestedIds.add(target.getId());
+                }
             }
+        }
+
+        @Override
+        public void onRefused(Room room, int redactionPosition) {
+            confirmer.removeEntry(room, redactionPosition);
         }
 
         @Override

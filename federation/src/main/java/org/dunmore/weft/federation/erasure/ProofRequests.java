@@ -1,9 +1,9 @@
 package org.dunmore.weft.federation.erasure;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
@@ -27,8 +27,10 @@ final class ProofRequests {
 
     /** Receives the outcomes of requests. */
     interface Listener {
-        /** {@code proof} is verified, or null if the origin has refused. */
-        void onAnswered(Room room, int redactionPosition, int targetPosition, @Nullable ErasureProof proof);
+        /** This server has signed {@code proof} as the origin, or has received and verified it. */
+        void onProof(Room room, StoredEvent target, ErasureProof proof, boolean received);
+
+        void onRefused(Room room, int redactionPosition);
 
         /** One origin has answered all requests, so those that exceeded the limit can be repeated. */
         void onDrained();
@@ -38,7 +40,7 @@ final class ProofRequests {
     private final Outbox outbox;
     private final Listener listener;
     private final TopLevelServers topLevelServers = new TopLevelServers();
-    private final Map<String, Set<EventId>> pendingIdsByOrigin = new HashMap<>();
+    private final Map<String, Map<EventId, RequestDelivery>> deliveriesByOrigin = new HashMap<>();
 
     ProofRequests(NodeContext context, Outbox outbox, Listener listener) {
         this.context = context;
@@ -53,32 +55,51 @@ final class ProofRequests {
                 || !topLevelServers.includesServer(room, context.getServerName())) {
             return;
         }
-        Set<EventId> pendingIds = pendingIdsByOrigin.computeIfAbsent(origin.name(), _ -> new HashSet<>());
-        if (pendingIds.size() < MAX_PENDING_REQUESTS_PER_ORIGIN && pendingIds.add(target.getId())) {
-            outbox.addDelivery(
-                    new RequestDelivery(room, origin, redactionPosition, target, pendingIds), Delivery.Priority.NORMAL);
+        Map<EventId, RequestDelivery> deliveries =
+                deliveriesByOrigin.computeIfAbsent(origin.name(), _ -> new HashMap<>());
+        if (deliveries.size() < MAX_PENDING_REQUESTS_PER_ORIGIN && !deliveries.containsKey(target.getId())) {
+            RequestDelivery delivery = new RequestDelivery(room, origin, redactionPosition, target);
+            deliveries.put(target.getId(), delivery);
+            outbox.addDelivery(delivery, Delivery.Priority.NORMAL);
+        }
+    }
+
+    /** Cancels the request that the redaction at {@code redactionPosition} started, if it is pending. */
+    void cancelRequest(Room room, int redactionPosition, StoredEvent target) {
+        RequestDelivery delivery = deliveriesByOrigin
+                .getOrDefault(room.getOrigin(target).getCertificate().name(), Map.of())
+                .get(target.getId());
+        if (delivery != null && delivery.redactionPosition == redactionPosition) {
+            outbox.cancelDelivery(delivery);
+            delivery.finishDelivery();
         }
     }
 
     void answerRequest(Connection connection, ErasureRequest request) {
         Room room = context.rooms().findRoom(request.roomId());
+        int position = room == null ? -1 : room.findPosition(request.eventId());
         ErasureProof proof = room != null
+                        && position >= 0
                         && topLevelServers.includesServer(
                                 room, connection.getPeer().getName())
-                ? signOwnEvent(room, request.eventId())
+                ? eraseOwnEvent(room, room.getEvent(position))
                 : null;
         // Until this server has received its removal, its state may change.
-        boolean settled = proof != null || (room != null && !room.getServers().isJoined(context.getServerName()));
+        boolean settled = proof != null
+                || (room != null && position >= 0 && !room.getServers().isJoined(context.getServerName()));
         connection.sendMessage(new ErasureReceipt(request.roomId(), request.eventId(), settled, proof));
     }
 
-    private @Nullable ErasureProof signOwnEvent(Room room, EventId eventId) {
-        int position = room.findPosition(eventId);
-        ServerCertificate origin =
-                position < 0 ? null : room.getOrigin(room.getEvent(position)).getCertificate();
-        return origin != null && ErasureProof.maySign(context.identity().certificate(), origin)
-                ? ErasureProof.signErasure(context.identity(), origin.key(), eventId)
-                : null;
+    private @Nullable ErasureProof eraseOwnEvent(Room room, StoredEvent target) {
+        ServerCertificate origin = room.getOrigin(target).getCertificate();
+        if (!ErasureProof.maySign(context.identity().certificate(), origin)
+                || !target.isErasable()
+                || !target.hasVerifiableRemnant()) {
+            return null;
+        }
+        ErasureProof proof = ErasureProof.signErasure(context.identity(), origin.key(), target.getId());
+        listener.onProof(room, target, proof, false);
+        return proof;
     }
 
     private final class RequestDelivery extends Delivery {
@@ -86,19 +107,12 @@ final class ProofRequests {
         private final ServerCertificate origin;
         private final int redactionPosition;
         private final int targetPosition;
-        private final Set<EventId> pendingIds;
 
-        RequestDelivery(
-                Room room,
-                ServerCertificate origin,
-                int redactionPosition,
-                StoredEvent target,
-                Set<EventId> pendingIds) {
+        RequestDelivery(Room room, ServerCertificate origin, int redactionPosition, StoredEvent target) {
             super(Kind.ERASURE_REQUEST, origin.name(), target.getId());
             this.room = room;
             this.origin = origin;
             this.redactionPosition = redactionPosition;
-            this.pendingIds = pendingIds;
             targetPosition = target.getPosition();
         }
 
@@ -113,14 +127,20 @@ final class ProofRequests {
                 return false;
             }
             ErasureProof proof = receipt.proof();
-            boolean valid = proof != null && proof.isValidFor(eventId, origin, context.trustRoot());
-            listener.onAnswered(room, redactionPosition, targetPosition, valid ? proof : null);
-            pendingIds.remove(eventId);
-            if (pendingIds.isEmpty()) {
-                pendingIdsByOrigin.remove(origin.name());
+            if (proof != null && proof.isValidFor(eventId, origin, context.trustRoot())) {
+                listener.onProof(room, room.getEvent(targetPosition), proof, true);
+            } else {
+                listener.onRefused(room, redactionPosition);
+            }
+            finishDelivery();
+            return true;
+        }
+
+        void finishDelivery() {
+            requireNonNull(deliveriesByOrigin.get(origin.name())).remove(eventId);
+            if (deliveriesByOrigin.remove(origin.name(), Map.of())) {
                 listener.onDrained();
             }
-            return true;
         }
     }
 }

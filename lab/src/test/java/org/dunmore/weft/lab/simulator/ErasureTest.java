@@ -122,7 +122,7 @@ class ErasureTest {
         }
         fixture.getNetwork().healNetwork();
 
-        awaitErasure(fixture, target, 0, 2);
+        awaitErasure(fixture, target, 0, 2, 1);
         assertThat(fixture.hasEvent(1, redaction)).isFalse();
     }
 
