@@ -22,6 +22,7 @@ public final class SendBatch {
     private final SequencedSet<Connection.StreamWorker> streams = new LinkedHashSet<>();
     private final List<Message> messages = new ArrayList<>();
     private long deadlineMillis = Scheduler.NEVER;
+    private long lastOutputMillis = Scheduler.DISTANT_PAST;
 
     SendBatch(Connection connection, Scheduler scheduler) {
         this.connection = connection;
@@ -29,12 +30,23 @@ public final class SendBatch {
         alarm = new Alarm(scheduler, this::checkDeadline);
     }
 
-    /** Schedules {@code stream} within a share of the round trip. */
+    /** Schedules {@code stream} with the next message, within a share of the round trip or the send interval. */
     public void addStream(Connection.StreamWorker stream) {
-        streams.add(stream);
-        limitDelay(Math.min(
-                MAX_STREAM_DELAY_MILLIS,
-                connection.getPeer().path.getUncongestedRoundTripMillis() / BATCHES_PER_ROUND_TRIP));
+        Peer peer = connection.getPeer();
+        long idleMillis = scheduler.getNow() - lastOutputMillis;
+        long delayMillis = Math.max(
+                peer.hasLongRoundTrip()
+                        ? Math.min(
+                                MAX_STREAM_DELAY_MILLIS,
+                                peer.path.getUncongestedRoundTripMillis() / BATCHES_PER_ROUND_TRIP)
+                        : 0,
+                scheduler.getSendIntervalMillis() - idleMillis);
+        if (delayMillis == 0 || idleMillis == 0) {
+            connection.scheduleOutbound(stream);
+        } else {
+            streams.add(stream);
+            limitDelay(delayMillis);
+        }
     }
 
     /** Sends {@code message} within {@code maxDelayMillis}. The caller limits how many it adds in that time. */
@@ -44,6 +56,7 @@ public final class SendBatch {
     }
 
     void releaseOutput() {
+        lastOutputMillis = scheduler.getNow();
         if (deadlineMillis != Scheduler.NEVER) {
             deadlineMillis = Scheduler.NEVER;
             messages.forEach(connection::sendMessage);

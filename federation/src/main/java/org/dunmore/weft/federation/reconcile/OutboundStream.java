@@ -119,7 +119,16 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     void scheduleWork() {
-        if (hasWork()) {
+        if (!hasWork()) {
+            return;
+        }
+        if (caughtUp
+                && pendingPack == null
+                && getLimit() - cursor < MIN_TARGET_COUNT
+                && replica.getNow() - replica.getLastBulkMillis()
+                        > connection.getPeer().getPeriodMillis()) {
+            connection.getBatch().addStream(this);
+        } else {
             connection.scheduleOutbound(this);
         }
     }

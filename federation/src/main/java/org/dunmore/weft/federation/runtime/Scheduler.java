@@ -30,6 +30,7 @@ public final class Scheduler {
     private List<Effect> effects = new ArrayList<>();
     private IntSupplier workerCount = () -> 0;
     private long timerCount;
+    private long sendIntervalMillis;
     private long lastStallEndMillis = DISTANT_PAST;
     private long requestedSyncCount;
     private long completedSyncCount;
@@ -88,6 +89,15 @@ public final class Scheduler {
 
     public long getNextDueMillis() {
         return timers.isEmpty() ? NEVER : timers.element().dueMillis;
+    }
+
+    /** Returns the least time between two batches of live events on one connection. */
+    public long getSendIntervalMillis() {
+        return sendIntervalMillis;
+    }
+
+    public void setSendIntervalMillis(long millis) {
+        sendIntervalMillis = millis;
     }
 
     public void emitEffect(Effect effect) {

@@ -71,6 +71,16 @@ class LivePackTest {
     }
 
     @Test
+    void messagesWithinAQuarterOfTheRoundTripShareAPack() {
+        for (int index = 0; index < 3; index++) {
+            simulation.awaitResult(simulation.getUser(0).sendMessage(roomId));
+            simulation.runFor(30);
+        }
+        simulation.awaitConvergence(roomId, simulation.getServers());
+        assertThat(livePacks).map(PackCodec::readEventCount).containsExactly(3);
+    }
+
+    @Test
     void eventsOfEveryShapeArriveWithoutResynchronization() {
         sendVariedEvents();
         assertThat(livePacks).hasSize(5);

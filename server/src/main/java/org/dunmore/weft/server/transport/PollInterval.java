@@ -25,11 +25,37 @@ public final class PollInterval {
     /** The weight of a sample in the mean wait share, so that one compaction does not count as starvation. */
     private static final double SAMPLE_WEIGHT = 0.25;
 
+    /** The hops of a large room use the rest of those 50 ms. */
+    private static final long MIN_RESPONSE_MILLIS = 10;
+
+    private static final int POLLS_PER_RESPONSE = 3;
+
+    // What a catch-up and starvation add to the response and send intervals. A message then has 2 s.
+    private static final long CATCH_UP_SLACK_MILLIS = 100;
+    private static final long STARVED_SLACK_MILLIS = 512;
+
+    /** The wait share of a saturated loop that has half a core. */
+    private static final double STARVED_WAIT_SHARE = 0.55;
+
+    /** Six hops at this send interval stay below the time after which an announced event counts as withheld. */
+    private static final long MAX_SEND_MILLIS = 100;
+
     private double meanWaitShare;
+    private long slackMillis;
     private long nanos;
 
     public long getNanos() {
         return nanos;
+    }
+
+    /** Returns the least time between two responses with new events to one user's long polls. */
+    public long getResponseIntervalMillis() {
+        return MIN_RESPONSE_MILLIS + TimeUnit.NANOSECONDS.toMillis(POLLS_PER_RESPONSE * nanos) + slackMillis;
+    }
+
+    /** Returns the least time between two batches of live events to one peer. */
+    public long getSendIntervalMillis() {
+        return Math.min(MAX_SEND_MILLIS, slackMillis);
     }
 
     /** Takes the shares of the last period in which the loop's thread ran, and in which it waited for a core. */
@@ -39,6 +65,9 @@ public final class PollInterval {
         double loadNanos =
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         nanos = (long) (loadNanos + STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE));
+        double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
+        slackMillis =
+                (long) ((catchingUp ? CATCH_UP_SLACK_MILLIS * utilization : 0) + STARVED_SLACK_MILLIS * starvation);
     }
 
     /** Maps the range from {@code threshold} to 1 onto that from 0 to 1. */

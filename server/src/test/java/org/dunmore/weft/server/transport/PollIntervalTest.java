@@ -42,6 +42,21 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    void sendsAndResponsesAreBatchedMostOnHalfACore() {
+        interval.recordSample(0.3, 0, false);
+        assertThat(interval.getSendIntervalMillis()).isZero();
+        assertThat(interval.getResponseIntervalMillis()).isEqualTo(10);
+        interval.recordSample(1, 0, true);
+        assertThat(interval.getSendIntervalMillis()).isEqualTo(100);
+        assertThat(interval.getResponseIntervalMillis()).isEqualTo(170);
+        for (int index = 0; index < 40; index++) {
+            interval.recordSample(0.44, 0.56, false);
+        }
+        assertThat(interval.getSendIntervalMillis()).isEqualTo(100);
+        assertThat(interval.getResponseIntervalMillis()).isBetween(550L, 600L);
+    }
+
+    @Test
     @Timeout(60)
     void samplerMeasuresWorkOfTheEventLoop() throws Exception {
         Path statisticsFile = LoadSampler.STATISTICS_FILE;

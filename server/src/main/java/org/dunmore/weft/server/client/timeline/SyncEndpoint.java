@@ -18,11 +18,7 @@ final class SyncEndpoint {
     /** A request that is further behind than this many events waits with the bulk tasks. */
     private static final int MAX_LIVE_BACKLOG = RenderCache.CHUNK_LENGTH;
 
-    /** New events reach a user's long polls at most this often. A response costs as much as 30 events in one. */
-    private static final int MIN_RESPONSE_INTERVAL_MILLIS = 10;
-
-    /** A busy server answers less often: it adds this many times its {@link PollInterval}. */
-    private static final int ADDED_POLL_INTERVALS = 3;
+    private static final int MIN_LONG_POLL_MILLIS = 10;
 
     /** More than a user has devices. */
     private static final int MAX_POLLS_PER_USER = 128;
@@ -67,11 +63,6 @@ final class SyncEndpoint {
         return poll.response;
     }
 
-    private long getResponseIntervalMillis() {
-        return MIN_RESPONSE_INTERVAL_MILLIS
-                + TimeUnit.NANOSECONDS.toMillis(ADDED_POLL_INTERVALS * pollInterval.getNanos());
-    }
-
     private SyncToken getToken(Request request, Viewer viewer, SyncUser user) {
         String since = request.findQueryParameter("since");
         if (since == null || since.isEmpty()) {
@@ -90,7 +81,7 @@ final class SyncEndpoint {
         private final long deadlineMillis;
         private final boolean isLongPoll;
 
-        /** A long poll gets new events no earlier than this. */
+        /** A long poll gets new events no earlier than this. A response costs as much as 30 events in one. */
         private long earliestMillis;
 
         /** Advances past events that the client is not shown. */
@@ -112,9 +103,11 @@ final class SyncEndpoint {
             this.user = user;
             this.options = options;
             this.token = token;
-            earliestMillis = user.lastResponseMillis + getResponseIntervalMillis();
+            earliestMillis = Math.min(
+                    user.lastResponseMillis + pollInterval.getResponseIntervalMillis(),
+                    time.getMonotonicMillis() + timeoutMillis);
             deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
-            isLongPoll = timeoutMillis >= MIN_RESPONSE_INTERVAL_MILLIS;
+            isLongPoll = timeoutMillis >= MIN_LONG_POLL_MILLIS;
         }
 
         @Override
