@@ -141,6 +141,11 @@ public final class Node implements Protocol, RoomGateway {
         return bundles;
     }
 
+    /** Sets the least time between two batches of live events on one connection, which is 0 at first. */
+    public void setSendIntervalMillis(long millis) {
+        scheduler.setSendIntervalMillis(millis);
+    }
+
     public Relays getRelays() {
         return relays;
     }

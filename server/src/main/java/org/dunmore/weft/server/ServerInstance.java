@@ -168,7 +168,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer::abortCommits);
         driver = newDriver;
         newDriver.requestPoll();
-        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node)).startSampling();
+        new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node), node::setSendIntervalMillis)
+                .startSampling();
         if (!committer.isStorageAvailable()) {
             onAvailabilityChanged(false);
         }

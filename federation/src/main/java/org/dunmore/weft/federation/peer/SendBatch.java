@@ -35,7 +35,7 @@ public final class SendBatch {
         Peer peer = connection.getPeer();
         long idleMillis = scheduler.getNow() - lastOutputMillis;
         long delayMillis = Math.max(
-                peer.hasLongRoundTrip()
+                peer.isOverWan()
                         ? Math.min(
                                 MAX_STREAM_DELAY_MILLIS,
                                 peer.path.getUncongestedRoundTripMillis() / BATCHES_PER_ROUND_TRIP)

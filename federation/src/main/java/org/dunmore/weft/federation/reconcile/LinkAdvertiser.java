@@ -23,6 +23,7 @@ final class LinkAdvertiser {
     private static final int BUSY_TIP_COUNT = 4;
     private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
+    private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
 
     private final RoomReplica replica;
     private final RoomLink link;
@@ -76,7 +77,7 @@ final class LinkAdvertiser {
     void reportDuplicates(Connection connection, long now) {
         if (now - lastDuplicateReportMillis >= peer.getPeriodMillis() / 2 && replica.isMember(peer.getName())) {
             lastDuplicateReportMillis = now;
-            sendAnnouncement(connection, true, now);
+            sendAnnouncement(connection, true, 0, now);
         }
     }
 
@@ -133,11 +134,16 @@ final class LinkAdvertiser {
                 && !replica.getLoadBudgets().tryAcquireAnnouncement(now)) {
             return slowDueMillis;
         }
-        sendAnnouncement(current, largeGrowth, now);
+        // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
+        boolean urgent = largeGrowth
+                || link.getMode() == LinkMode.LAZY
+                || (link.isEager() && !link.isSending())
+                || lastAnnounceMillis == Scheduler.DISTANT_PAST;
+        sendAnnouncement(current, largeGrowth, urgent ? 0 : Math.min(interval / 2, MAX_BATCH_DELAY_MILLIS), now);
         return announcedAllTips ? Scheduler.NEVER : now + interval;
     }
 
-    private void sendAnnouncement(Connection current, boolean withChainLengths, long now) {
+    private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {
         Room room = replica.getRoom();
         int growth = room.getLength() - announcedLength;
         List<EventId> tips = new ArrayList<>(
@@ -148,8 +154,10 @@ final class LinkAdvertiser {
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
         }
-        current.sendMessage(
-                new Announce(roomId, tips, withChainLengths ? FetchTarget.listChainLengths(room) : List.of()));
+        current.getBatch()
+                .addMessage(
+                        new Announce(roomId, tips, withChainLengths ? FetchTarget.listChainLengths(room) : List.of()),
+                        maxDelayMillis);
         announcedGrowth = growth;
         announcedLength = room.getLength();
         lastAnnounceMillis = now;

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.LivePackCodec;
@@ -124,7 +125,7 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         if (caughtUp
                 && pendingPack == null
-                && getLimit() - cursor < MIN_TARGET_COUNT
+                && !GapSize.isLarge(room, cursor)
                 && replica.getNow() - replica.getLastBulkMillis()
                         > connection.getPeer().getPeriodMillis()) {
             connection.getBatch().addStream(this);

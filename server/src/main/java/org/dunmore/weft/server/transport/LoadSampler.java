@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,13 +21,16 @@ public final class LoadSampler {
     private final EventLoop eventLoop;
     private final PollInterval interval;
     private final BooleanSupplier catchingUp;
+    private final LongConsumer sendIntervalListener;
 
     private record Sample(long timeNanos, long runNanos, long waitNanos) {}
 
-    public LoadSampler(EventLoop eventLoop, PollInterval interval, BooleanSupplier catchingUp) {
+    public LoadSampler(
+            EventLoop eventLoop, PollInterval interval, BooleanSupplier catchingUp, LongConsumer sendIntervalListener) {
         this.eventLoop = eventLoop;
         this.interval = interval;
         this.catchingUp = catchingUp;
+        this.sendIntervalListener = sendIntervalListener;
     }
 
     /** Samples until the event loop stops. Call it on that loop. */
@@ -51,6 +55,7 @@ public final class LoadSampler {
                     (sample.runNanos - previous.runNanos) / periodNanos,
                     (sample.waitNanos - previous.waitNanos) / periodNanos,
                     catchingUp.getAsBoolean());
+            sendIntervalListener.accept(interval.getSendIntervalMillis());
         } catch (IOException e) {
             // The process has no free file descriptor. The next sample covers this period too.
         }

@@ -64,7 +64,7 @@ class PollIntervalTest implements IoHandlerContext {
                 && !Files.readString(statisticsFile).startsWith("0 0 0"));
         EventLoop eventLoop = Sockets.createEventLoop(interval);
         try {
-            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true)::startSampling);
+            eventLoop.execute(new LoadSampler(eventLoop, interval, () -> true, _ -> {})::startSampling);
             long nanos = 0;
             while (nanos == 0) {
                 nanos = eventLoop.submit(interval::getNanos).get();
