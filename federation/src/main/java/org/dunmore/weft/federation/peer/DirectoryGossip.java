@@ -13,6 +13,9 @@ final class DirectoryGossip {
     /** A changed digest is sent with one heartbeat in this many, so that peers do not all answer at once. */
     private static final int DIGEST_PERIOD = 5;
 
+    /** More new records at once mean that this server is catching up. A digest then finds the peers that lack them too. */
+    private static final int MAX_FORWARDED_RECORDS = 8;
+
     private final NodeContext context;
     private final Directory directory;
     private final Collection<Connection> connections;
@@ -48,7 +51,11 @@ final class DirectoryGossip {
     }
 
     private void sendPendingRecords() {
-        connections.forEach(connection -> Directory.sendRecords(connection, pendingRecords));
+        if (pendingRecords.size() > MAX_FORWARDED_RECORDS) {
+            connections.forEach(this::sendDigest);
+        } else {
+            connections.forEach(connection -> Directory.sendRecords(connection, pendingRecords));
+        }
         pendingRecords.clear();
     }
 }
