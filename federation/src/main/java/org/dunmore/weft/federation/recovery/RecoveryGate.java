@@ -17,6 +17,9 @@ public interface RecoveryGate {
     /** Returns whether this server knows of a data loss and has not yet found {@code roomId} to be complete. */
     boolean isRecovering(RoomId roomId);
 
+    /** Completes with true once {@link #isRecovering} is false, or with false after {@code timeoutMillis}. */
+    CompletableFuture<Boolean> awaitRecovered(RoomId roomId, long timeoutMillis);
+
     RecoveryStatus getStatus();
 
     /** Lets other servers keep the fact that the request {@code transaction} created {@code event}. */

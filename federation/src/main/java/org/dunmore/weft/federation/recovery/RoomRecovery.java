@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
@@ -78,7 +79,7 @@ public final class RoomRecovery implements RecoveryGate {
         boolean isReceivingLargeGap();
     }
 
-    private record Waiter(@Nullable RoomId roomId, long deadlineMillis, CompletableFuture<Boolean> result) {}
+    private record Waiter(BooleanSupplier condition, long deadlineMillis, CompletableFuture<Boolean> result) {}
 
     private final NodeContext context;
     private final Scheduler scheduler;
@@ -153,10 +154,20 @@ public final class RoomRecovery implements RecoveryGate {
 
     @Override
     public CompletableFuture<Boolean> awaitReady(@Nullable RoomId roomId, long timeoutMillis) {
-        if (isReady(roomId)) {
+        return awaitCondition(() -> isReady(roomId), timeoutMillis);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> awaitRecovered(RoomId roomId, long timeoutMillis) {
+        return awaitCondition(() -> !isRecovering(roomId), timeoutMillis);
+    }
+
+    private CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis) {
+        if (condition.getAsBoolean()) {
             return CompletableFuture.completedFuture(true);
         }
-        waiters.add(new Waiter(roomId, scheduler.getNow() + timeoutMillis, new CompletableFuture<>()));
+        alarm.wakeAfter(WAITING_POLL_MILLIS);
+        waiters.add(new Waiter(condition, scheduler.getNow() + timeoutMillis, new CompletableFuture<>()));
         return waiters.getLast().result;
     }
 
@@ -407,11 +418,12 @@ public final class RoomRecovery implements RecoveryGate {
         List<Waiter> current = List.copyOf(waiters);
         waiters.clear();
         for (Waiter waiter : current) {
-            boolean ready = isReady(waiter.roomId);
+            boolean ready = waiter.condition.getAsBoolean();
             if (ready || now >= waiter.deadlineMillis) {
                 waiter.result.complete(ready);
             } else {
                 waiters.add(waiter);
+                alarm.wakeAfter(WAITING_POLL_MILLIS);
             }
         }
     }

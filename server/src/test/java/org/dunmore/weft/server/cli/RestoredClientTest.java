@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -61,8 +62,9 @@ class RestoredClientTest extends FederationFixture {
         assertThat(sendText(roomId, "isolated").has("event_id")).isTrue();
         assertThatThrownBy(() -> sendText(laterRoomId, "lost")).hasMessageContaining("retry later");
 
+        CompletableFuture<JsonNode> response = CompletableFuture.supplyAsync(() -> sendText(laterRoomId, "lost"));
         federation.startServer("north");
-        waitUntil(() -> sendText(laterRoomId, "lost").has("event_id"));
+        assertThat(response.get().has("event_id")).isTrue();
     }
 
     private JsonNode sendText(String targetRoomId, String transactionId) {

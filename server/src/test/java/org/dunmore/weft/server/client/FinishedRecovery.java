@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The recovery of a server that has lost nothing. */
 public final class FinishedRecovery implements RecoveryGate {
     @Override
+    public CompletableFuture<Boolean> awaitRecovered(RoomId roomId, long timeoutMillis) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
     public void recordTransaction(Room room, byte[] transaction, StoredEvent event) {}
 
     @Override

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -58,22 +59,26 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                                     instanceof MatrixException error
                             && (error.getErrorCode().equals("M_FORBIDDEN")
                                     || error.getErrorCode().equals("M_NOT_FOUND"));
-                    return CompletableFuture.failedFuture(
-                            denied && roomId != null && mayLackJoin(roomId, userId)
-                                    ? createCatchingUpError()
-                                    : failure);
+                    return denied && roomId != null && mayLackJoin(roomId, userId)
+                            ? awaitCondition(userId, () -> recovery.awaitRecovered(roomId, WAIT_TIMEOUT_MILLIS))
+                                    .thenCompose(_ -> handler.handleRequest(request))
+                            : CompletableFuture.failedFuture(failure);
                 });
     }
 
     private CompletableFuture<Void> awaitReady(@Nullable RoomId roomId, String userId) {
-        if (recovery.isReady(roomId)) {
-            return CompletableFuture.completedFuture(null);
-        }
+        return recovery.isReady(roomId)
+                ? CompletableFuture.completedFuture(null)
+                : awaitCondition(userId, () -> recovery.awaitReady(roomId, WAIT_TIMEOUT_MILLIS));
+    }
+
+    private CompletableFuture<Void> awaitCondition(String userId, Supplier<CompletableFuture<Boolean>> condition) {
         if (waitingCounts.getOrDefault(userId, 0) >= MAX_WAITING_REQUESTS_PER_USER) {
             throw createCatchingUpError();
         }
         waitingCounts.merge(userId, 1, Integer::sum);
-        return recovery.awaitReady(roomId, WAIT_TIMEOUT_MILLIS)
+        return condition
+                .get()
                 .thenAcceptAsync(
                         ready -> {
                             waitingCounts.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1);
