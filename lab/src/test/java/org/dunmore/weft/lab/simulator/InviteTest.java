@@ -2,6 +2,8 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -130,6 +132,33 @@ class InviteTest {
 
         assertThat(listInvites(fixture.getUser(1))).hasSize(1);
         assertThat(listCauses(fixture)).hasSize(4000).containsOnly(Cause.UNKNOWN_USER, Cause.DROPPED);
+    }
+
+    /** Allocation stands for CPU time, because it does not depend on the machine's load. */
+    @Test
+    void idleWorkDoesNotGrowWithInvitesToAbsentServers() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        fixture.getServer(1).cutPower();
+        IntFunction<String> userIdFactory = index -> "@invitee" + index + ":"
+                + (index % 2 == 0 ? fixture.getServer(1).getName() : "absent" + index + ".test");
+        sendInvites(fixture, 2, userIdFactory);
+        long maxBytes = 2 * measureIdleAllocation(simulation) + (1 << 20);
+
+        sendInvites(fixture, 5000, userIdFactory);
+
+        assertThat(measureIdleAllocation(simulation)).isLessThan(maxBytes);
+        fixture.restartServer(0, _ -> {});
+        assertThat(measureIdleAllocation(simulation)).isLessThan(maxBytes);
+    }
+
+    private static long measureIdleAllocation(Simulation simulation) {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        simulation.runFor(60_000);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        simulation.runFor(600_000);
+        return threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
 
     private static void sendInvites(Fixture fixture, int count, IntFunction<String> userIdFactory) {
