@@ -29,6 +29,9 @@ public final class ConnectionPlanner {
     /** If either end is metered, the retry intervals for a WAN are multiplied by this, and all urgent ones are equal. */
     private static final int METERED_RETRY_FACTOR = 12;
 
+    /** While the budget is short, a pair that its other end searches is dialed this many times less often. */
+    private static final int DEFERRED_SEARCH_FACTOR = 4;
+
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
     private static final long POLL_MILLIS = 200;
@@ -48,6 +51,7 @@ public final class ConnectionPlanner {
     private record Candidate(DialNeed need, DialPriority priority, double waitRatio) {}
 
     private final Scheduler scheduler;
+    private final Peer self;
     private final boolean metered;
     private final SiteMap sites;
     private final UplinkMonitor uplink;
@@ -61,8 +65,9 @@ public final class ConnectionPlanner {
     private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
     private long lastHealMillis = Scheduler.DISTANT_PAST;
 
-    ConnectionPlanner(Scheduler scheduler, boolean metered, SiteMap sites, UplinkMonitor uplink, Listener listener) {
+    ConnectionPlanner(Scheduler scheduler, Peer self, boolean metered, SiteMap sites, UplinkMonitor uplink, Listener listener) {
         this.scheduler = scheduler;
+        this.self = self;
         this.metered = metered;
         this.sites = sites;
         this.uplink = uplink;
@@ -163,7 +168,8 @@ public final class ConnectionPlanner {
                 iterator.remove();
             } else {
                 double waitRatio = (double) (now - need.lastDialMillis) / getRetryMillis(need.peer, priority);
-                candidates.add(new Candidate(need, priority, waitRatio));
+                boolean defers = priority == DialPriority.SEARCH && isSearchedByPeer(need.peer);
+                candidates.add(new Candidate(need, priority, defers ? waitRatio / DEFERRED_SEARCH_FACTOR : waitRatio));
             }
         }
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
@@ -173,6 +179,14 @@ public final class ConnectionPlanner {
             nextMillis = Math.min(nextMillis, advanceNeed(candidate.need, candidate.priority, now));
         }
         alarm.wakeAt(Math.max(nextMillis, now + MIN_PLAN_INTERVAL_MILLIS));
+    }
+
+    /** Either end can find a working pair, so a hash assigns each pair to one of them. */
+    private boolean isSearchedByPeer(Peer peer) {
+        boolean lowerEndSearches = ((peer.getNameHash() ^ self.getNameHash()) & 1) == 0;
+        return !peer.isMetered()
+                && !self.getAddresses().isEmpty()
+                && (peer.getAddresses().isEmpty() || lowerEndSearches == (peer.getNameHash() < self.getNameHash()));
     }
 
     /** Dials or secures if that is due, and returns when to call again. */

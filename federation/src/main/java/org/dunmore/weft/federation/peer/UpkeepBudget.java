@@ -22,7 +22,7 @@ final class UpkeepBudget {
     /** A reserved part of the budget, so that no kind of dial starves another. */
     enum Share {
         URGENT_RETRY(360, 4000, Integer.MAX_VALUE),
-        SEARCH_RETRY(240, 3000, 8),
+        SEARCH_RETRY(240, 6000, 8),
         FIRST_PROBE(7200, 50_000, 1),
         LAZY_LINK(6000, 100_000, 1),
         AUDIT(500, 3000, 8);
