@@ -125,8 +125,12 @@ final class ParentSelector {
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         boolean searching = parent == null ? !candidates.isEmpty() : parent.isOverdue();
-        if (parent != null) {
-            neighbors.forEach(neighbor -> planner.requestConnection(neighbor, DialPriority.LAZY));
+        for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
+            planner.requestConnection(neighbor, DialPriority.LAZY);
+            if (!neighbor.isConnected() && neighbor.isOverWan()) {
+                // Every room gets its first lazy link before any gets a second.
+                break;
+            }
         }
         if (searching) {
             return now + SEARCH_POLL_MILLIS;

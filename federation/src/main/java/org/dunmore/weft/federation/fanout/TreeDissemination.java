@@ -100,6 +100,11 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
+    public boolean isBridge(Peer peer) {
+        return peer.equals(bridgeFinder.getBridge());
+    }
+
+    @Override
     public int getSiteRank() {
         return selector.getSiteRank();
     }

@@ -24,6 +24,8 @@ public final class FetchScheduler {
 
     private static final int SLOW_START_PERIODS = 2;
     private static final int SATURATED_WAIT_FACTOR = 4;
+    /** A bridge may be the only path, and its server has already waited for the others of its site. */
+    private static final int MAX_BRIDGE_RANK = 2;
 
     /** What links this server to a candidate, in the order in which candidates are tried. */
     public enum Relation {
@@ -31,6 +33,8 @@ public final class FetchScheduler {
         OFFER,
         /** One of the two has chosen the other as a neighbor. */
         NEIGHBOR,
+        /** This server has chosen the peer because the tree does not reach it. */
+        BRIDGE,
         /** The two are members and happen to be connected. Such pairs are numerous. */
         CONNECTED
     }
@@ -128,17 +132,13 @@ public final class FetchScheduler {
     private boolean isStalled(Candidate candidate, @Nullable FetchTarget target, RoomState room, long now) {
         Peer peer = candidate.source.getPeer();
         long periodMillis = peer.getPeriodMillis();
-        if (room.sourceOverdue
-                && room.siteRank == 0
-                && target != null
-                && peer.hasLongRoundTrip()
-                && !peer.isOverdue()) {
+        if (room.sourceOverdue && room.siteRank == 0 && target != null && peer.isOverWan() && !peer.isOverdue()) {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }
         // The servers of a site share its links, so they take turns by rank. Twice as many start in each turn.
         double turn = (candidate.relation == Relation.CONNECTED ? 3 : 1)
-                + StrictMath.log1p(getRank(peer, room)) / StrictMath.log(2);
+                + StrictMath.log1p(getRank(candidate, room)) / StrictMath.log(2);
         boolean mayBeLarge = target != null || (room.gapReported && candidate.relation == Relation.CONNECTED);
         long turnMillis = periodMillis;
         if (room.gapReported && mayBeLarge) {
@@ -150,8 +150,7 @@ public final class FetchScheduler {
         long waitMillis = (long) (turn * turnMillis)
                 + room.relayDelayMillis
                 + Math.max(
-                        room.gapReported ? periodMillis : 0,
-                        mayBeLarge && peer.hasShortRoundTrip() ? RELAY_PAUSE_MILLIS : 0);
+                        room.gapReported ? periodMillis : 0, mayBeLarge && !peer.isOverWan() ? RELAY_PAUSE_MILLIS : 0);
         long progressMillis =
                 target == null ? lastGapPackMillis : Math.min(lastGapPackMillis, target.getLastProgressMillis());
         if (candidate.relation != Relation.OFFER) {
@@ -166,7 +165,7 @@ public final class FetchScheduler {
         return room.unusedSites.contains(peer.getSite())
                 && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
                 && (goodputKnown
-                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES && peer.hasLongRoundTrip()));
+                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES && peer.isOverWan()));
     }
 
     /** Only a trial tells a trickling source from a slow link, unless the link shows a queue. */
@@ -175,7 +174,7 @@ public final class FetchScheduler {
         long periodMillis = peer.getPeriodMillis();
         long missingMillis = now - candidate.missingSinceMillis;
         long remainingMillis = target == null ? Scheduler.NEVER : target.estimateRemainingMillis(now);
-        long turn = 1L + getRank(peer, room);
+        long turn = 1L + getRank(candidate, room);
         if (remainingMillis <= Math.min(MAX_WAIT_MILLIS, turn * SLOW_PERIODS * periodMillis)
                 || (peer.isShared() && now < slowTrials.getEndMillis())) {
             return false;
@@ -184,14 +183,15 @@ public final class FetchScheduler {
             return missingMillis >= SATURATED_WAIT_FACTOR * turn * MAX_WAIT_MILLIS;
         }
         long watchMillis =
-                (SLOW_START_PERIODS + turn * turn) * periodMillis + (peer.hasShortRoundTrip() ? RELAY_PAUSE_MILLIS : 0);
+                (SLOW_START_PERIODS + turn * turn) * periodMillis + (peer.isOverWan() ? 0 : RELAY_PAUSE_MILLIS);
         return missingMillis >= turn * MAX_WAIT_MILLIS
                 || (target != null
                         && Math.min(missingMillis, now - room.lastStallMillis) >= watchMillis
                         && now - room.lastBusyMillis >= periodMillis);
     }
 
-    private static int getRank(Peer peer, RoomState room) {
-        return peer.isShared() ? room.siteRank : 0;
+    private static int getRank(Candidate candidate, RoomState room) {
+        int rank = candidate.source.getPeer().isShared() ? room.siteRank : 0;
+        return candidate.relation == Relation.BRIDGE ? Math.min(rank, MAX_BRIDGE_RANK) : rank;
     }
 }

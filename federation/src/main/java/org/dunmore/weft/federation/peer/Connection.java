@@ -286,7 +286,7 @@ public final class Connection {
     }
 
     private long getBaseResponseCost(long byteCount) {
-        return peer.hasShortRoundTrip() ? byteCount / SENT_BYTES_PER_COST : byteCount * COST_PER_WAN_BYTE;
+        return peer.isOverWan() ? byteCount * COST_PER_WAN_BYTE : byteCount / SENT_BYTES_PER_COST;
     }
 
     /** Exempts from the budget the overhead of comparing and linking {@code roomCount} rooms after either side's start. */
@@ -312,7 +312,7 @@ public final class Connection {
     /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
     public void rejectPeer(String cause) {
         // The peer can repeat the violation at each server that shares this one's link.
-        peer.protocolFaults.recordFailure(scheduler.getNow(), peer.hasLongRoundTrip() ? owner.getOwnSiteSize() : 1);
+        peer.protocolFaults.recordFailure(scheduler.getNow(), peer.isOverWan() ? owner.getOwnSiteSize() : 1);
         peer.evidence = cause;
         LOG.warn("Refusing {}: {}", peer.getName(), cause.replaceAll("\\p{Cntrl}", "?"));
         close(true, cause);
@@ -373,9 +373,9 @@ public final class Connection {
 
     /** A quarter of a second of data keeps the link full, and bounds the wait of live events behind a gap. */
     private int getWriteWindowBytes() {
-        return peer.hasShortRoundTrip()
-                ? MAX_WRITE_WINDOW_BYTES
-                : Math.clamp(getWriteRate() / 4, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES);
+        return peer.isOverWan()
+                ? Math.clamp(getWriteRate() / 4, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES)
+                : MAX_WRITE_WINDOW_BYTES;
     }
 
     private void activateInbound() {

@@ -47,7 +47,7 @@ public final class ConnectionPlanner {
         long getLastAppendMillis();
     }
 
-    /** {@code waitRatio} is the time since the last dial, in retry intervals. */
+    /** {@code waitRatio} is the time since the request, or for a retry since the last dial, in retry intervals. */
     private record Candidate(DialNeed need, DialPriority priority, double waitRatio) {}
 
     private final Scheduler scheduler;
@@ -65,7 +65,8 @@ public final class ConnectionPlanner {
     private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
     private long lastHealMillis = Scheduler.DISTANT_PAST;
 
-    ConnectionPlanner(Scheduler scheduler, Peer self, boolean metered, SiteMap sites, UplinkMonitor uplink, Listener listener) {
+    ConnectionPlanner(
+            Scheduler scheduler, Peer self, boolean metered, SiteMap sites, UplinkMonitor uplink, Listener listener) {
         this.scheduler = scheduler;
         this.self = self;
         this.metered = metered;
@@ -83,6 +84,9 @@ public final class ConnectionPlanner {
             peer.connection.markUsed();
         } else {
             DialNeed need = getNeed(peer);
+            if (need.connections.findPriority(scheduler.getNow()) == null) {
+                need.requestedMillis = scheduler.getNow();
+            }
             renewLease(need, need.connections, priority);
         }
     }
@@ -108,7 +112,10 @@ public final class ConnectionPlanner {
     /** Ends the requests for {@code peer} and its dials. */
     void cancelNeed(Peer peer) {
         dialer.abortDials(peer);
-        openNeeds.remove(getNeed(peer));
+        DialNeed need = getNeed(peer);
+        need.connections.clearLeases();
+        need.probes.clearLeases();
+        openNeeds.remove(need);
     }
 
     /** Delays the next dial of a peer whose connection just ended, by a random time so that one end dials first. */
@@ -167,7 +174,8 @@ public final class ConnectionPlanner {
             if (priority == null || !mayDial(need.peer)) {
                 iterator.remove();
             } else {
-                double waitRatio = (double) (now - need.lastDialMillis) / getRetryMillis(need.peer, priority);
+                long waitMillis = now - (need.isRetry() ? need.lastDialMillis : need.requestedMillis);
+                double waitRatio = (double) waitMillis / getRetryMillis(need.peer, priority);
                 boolean defers = priority == DialPriority.SEARCH && isSearchedByPeer(need.peer);
                 candidates.add(new Candidate(need, priority, defers ? waitRatio / DEFERRED_SEARCH_FACTOR : waitRatio));
             }

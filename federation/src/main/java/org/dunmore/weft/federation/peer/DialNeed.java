@@ -41,6 +41,8 @@ final class DialNeed {
     final Leases probes = new Leases();
     final Leases connections = new Leases();
     long lastDialMillis = Scheduler.DISTANT_PAST;
+    /** When the present request for a connection began. */
+    long requestedMillis = Scheduler.DISTANT_PAST;
     /** Whether another peer has recovered since the last dial, so that the next one does not count as a retry. */
     boolean failureOutdated;
 

@@ -83,7 +83,13 @@ public final class PeerManager {
         gossip = new DirectoryGossip(context, directory, connections.values());
         heartbeats = new Heartbeats(context, sites, connections.values());
         uplink = new UplinkMonitor(directory.getPeers(), sites, listener::getLastBulkMillis);
-        planner = new ConnectionPlanner(scheduler, directory.getPeer(context.getServerName()), context.settings().metered(), sites, uplink, new PlannerListener());
+        planner = new ConnectionPlanner(
+                scheduler,
+                directory.getPeer(context.getServerName()),
+                context.settings().metered(),
+                sites,
+                uplink,
+                new PlannerListener());
         dialer = planner.getDialer();
         seeds = new Seeds(context, planner, connections.values());
         heartbeatAlarm = new Alarm(scheduler, this::runUpkeep);

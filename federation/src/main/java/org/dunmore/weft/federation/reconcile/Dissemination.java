@@ -13,6 +13,9 @@ public interface Dissemination {
     /** Returns whether this server follows the peer of {@code link} if that asks for an eager link. */
     boolean acceptsChild(RoomLink link);
 
+    /** Returns whether this server links to {@code peer} because the tree may not reach it. */
+    boolean isBridge(Peer peer);
+
     /** Returns how many reachable members of this server's site rank above it. */
     int getSiteRank();
 

@@ -208,7 +208,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         long activeSinceMillis = replica.getNow() - MAX_SILENCE_MILLIS - connection.getCongestionMillis();
         boolean receivesFrame = connection.getLastPartialFrameMillis() > activeSinceMillis;
         if (!largeGap) {
-            return receivesFrame && !isCaughtUp() && !link.getPeer().hasShortRoundTrip();
+            return receivesFrame && !isCaughtUp() && link.getPeer().isOverWan();
         }
         return lastPackUseful && (receivesFrame || hasQueuedItems() || lastChunkMillis > activeSinceMillis);
     }

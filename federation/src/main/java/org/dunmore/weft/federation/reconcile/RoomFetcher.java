@@ -135,6 +135,9 @@ final class RoomFetcher {
         if (!rights.isJoined(link.getPeer().getName())) {
             return Relation.OFFER;
         }
+        if (tree.isBridge(link.getPeer())) {
+            return Relation.BRIDGE;
+        }
         return link.getMode() == LinkMode.NONE ? Relation.CONNECTED : Relation.NEIGHBOR;
     }
 

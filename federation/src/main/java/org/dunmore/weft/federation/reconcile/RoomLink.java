@@ -238,7 +238,7 @@ public final class RoomLink {
     long handleMessage(Connection source, RoomMessage message) {
         Room room = replica.getRoom();
         pausedUntilMillis = Scheduler.DISTANT_PAST;
-        if (!requests.admitMessage(message, peer.hasLongRoundTrip(), replica.getNow())) {
+        if (!requests.admitMessage(message, peer.isOverWan(), replica.getNow())) {
             source.rejectPeer("sent too many requests about room " + roomId);
             return MESSAGE_COST;
         }

@@ -85,7 +85,7 @@ final class StreamTable {
             getState(connection).lastBulkMillis = scheduler.getNow();
         }
         if (stream == null || !stream.connection.equals(connection)) {
-            if (message instanceof PackChunk chunk && connection.getPeer().hasLongRoundTrip()) {
+            if (message instanceof PackChunk chunk && connection.getPeer().isOverWan()) {
                 checkUnrequestedChunk(connection, chunk);
             }
             return false;

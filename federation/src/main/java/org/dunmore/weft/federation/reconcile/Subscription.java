@@ -300,7 +300,7 @@ public final class Subscription {
                 current.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
             }
             boolean opening = !inbound.isCaughtUp()
-                    && !peer.hasShortRoundTrip()
+                    && peer.isOverWan()
                     && now - inbound.openedMillis < 4 * peer.getPeriodMillis();
             return source.isActive() || opening || inTransfer
                     ? now + RoomReplica.BUSY_INTERVAL_MILLIS
