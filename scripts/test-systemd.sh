@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: test-systemd.sh ROOT_DIRECTORY. Boots a copy of that system without a network, installs a release archive in it,
 # and follows docs/operations.md. Needs root, systemd-nspawn and a directory from:
-#   debootstrap --variant=minbase --include=systemd-sysv,dbus,sudo stable ROOT_DIRECTORY
+#   debootstrap --variant=minbase --include=systemd-sysv,dbus,sudo,iproute2 stable ROOT_DIRECTORY
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
 # shellcheck source=scripts/test-functions.sh
@@ -19,6 +19,10 @@ has_restarted() {
   [[ $(read_property NRestarts) == 1 && $(read_property SubState) == running ]]
 }
 
+has_no_window_rules() {
+  [[ -z $(ip rule list table 8448) ]]
+}
+
 test_service() {
   local command old_pid
   mkdir release
@@ -32,7 +36,7 @@ test_service() {
   weft federation sign /var/lib/weft/server.csr
   systemctl enable --now weft
   run_as_weft weft user add logistics
-  run_as_weft weft doctor
+  run_as_weft weft doctor | grep 'has a large initial TCP window'
   run_as_weft weft backup backup
 
   kill -s KILL "$(read_property MainPID)"
@@ -44,6 +48,7 @@ test_service() {
 
   systemctl stop weft
   [[ $(read_property Result) == success ]] || fail_test "systemctl stop counts as a failure"
+  wait_until has_no_window_rules
   for command in verify "restore backup" server "key request north.example.org --output server-2"; do
     ! (cd /var/lib/weft && eval "weft $command") 2>error || fail_test "$command ran as root"
     grep 'sudo -u weft' error

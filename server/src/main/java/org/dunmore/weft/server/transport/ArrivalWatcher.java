@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 
 /**
  * Reports packets that arrive behind a lost one. The socket then yields no bytes, for seconds if the retransmission is lost
- * too, and the protocol would close the connection as silent.
+ * too, and the protocol would find the response overdue and turn to another source.
  */
 final class ArrivalWatcher {
     private static final long CHECK_MICROS = 500_000;

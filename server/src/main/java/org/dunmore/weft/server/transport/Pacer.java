@@ -17,9 +17,7 @@ final class Pacer {
     private static final int PROBE_CHECKS_PER_ROUND_TRIP = 40;
     private static final int MIN_PROBE_CHECK_MICROS = 1000;
 
-    // The least bytes and time between two updates of the pacing rate.
-    private static final int UPDATE_BYTES = 2048;
-    private static final long UPDATE_MICROS = 50_000;
+    private static final long RATE_UPDATE_MICROS = 100_000;
 
     // The least bytes and time over which the write rate is measured.
     private static final int RATE_SAMPLE_BYTES = 64 << 10;
@@ -33,10 +31,9 @@ final class Pacer {
     private final BbrRestarter restarter;
     private double restartRate = PacingPolicy.UNLIMITED;
     private double appliedRate = PacingPolicy.UNLIMITED;
-    private long updateBytes;
-    private long updateMicros = getNowMicros();
+    private boolean updateScheduled;
     private long sampleBytes;
-    private long sampleStartMicros = updateMicros;
+    private long sampleStartMicros = getNowMicros();
 
     Pacer(Channel channel, double uplinkRate) {
         this.channel = channel;
@@ -45,7 +42,7 @@ final class Pacer {
         policy = new PacingPolicy(info);
         roundTripMicros = info.minRoundTripMicros();
         // BBR started before the TLS handshake.
-        restarter = new BbrRestarter(channel, updateMicros - roundTripMicros, rate -> {
+        restarter = new BbrRestarter(channel, sampleStartMicros - roundTripMicros, rate -> {
             restartRate = rate;
             applyRate();
         });
@@ -78,17 +75,10 @@ final class Pacer {
 
     void recordWritten(int frameBytes) {
         sampleBytes += frameBytes;
-        updateBytes += frameBytes;
-        if (updateBytes < UPDATE_BYTES || getNowMicros() - updateMicros < UPDATE_MICROS || !channel.isOpen()) {
-            return;
-        }
-        updateBytes = 0;
-        updateMicros = getNowMicros();
-        if (policy.needsInfo() && !policy.isProbing()) {
-            updateRate();
-        }
-        if (sampleBytes >= RATE_SAMPLE_BYTES && updateMicros - sampleStartMicros >= RATE_SAMPLE_MICROS) {
-            startSample(sampleBytes * 1e6 / (updateMicros - sampleStartMicros));
+        scheduleRateUpdate();
+        long elapsedMicros = sampleBytes < RATE_SAMPLE_BYTES ? 0 : getNowMicros() - sampleStartMicros;
+        if (elapsedMicros >= RATE_SAMPLE_MICROS && channel.isOpen()) {
+            startSample(sampleBytes * 1e6 / elapsedMicros);
             restarter.scheduleRestart();
         }
     }
@@ -114,9 +104,25 @@ final class Pacer {
         channel.flush();
     }
 
-    private void updateRate() {
-        policy.recordInfo(TcpInfo.read(channel), getNowMicros());
+    /** A slow socket takes seconds of data at once, so its writes are too rare to time the updates. */
+    private void scheduleRateUpdate() {
+        if (updateScheduled || !policy.followsDeliveries()) {
+            return;
+        }
+        updateScheduled = true;
+        Sockets.scheduleWhileOpen(channel, RATE_UPDATE_MICROS, () -> {
+            updateScheduled = false;
+            if (updateRate().unsentBytes() > 0) {
+                scheduleRateUpdate();
+            }
+        });
+    }
+
+    private TcpInfo updateRate() {
+        TcpInfo info = TcpInfo.read(channel);
+        policy.recordInfo(info, getNowMicros());
         applyRate();
+        return info;
     }
 
     private void applyRate() {

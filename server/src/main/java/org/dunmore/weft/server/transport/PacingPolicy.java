@@ -10,6 +10,7 @@ final class PacingPolicy {
     /** Linux starts with 10 packets, and the TLS handshake adds a few. */
     private static final int MIN_LARGE_WINDOW_PACKETS = 32;
 
+    private static final int ORDINARY_WINDOW_BYTES = 14_480;
     private static final int MIN_BURST_BYTES = 7500;
     private static final long MAX_BURST_MICROS = 20_000;
 
@@ -28,6 +29,10 @@ final class PacingPolicy {
     private Phase phase;
     private double statedRate = UNLIMITED;
     private double measuredRate = UNLIMITED;
+
+    /** The rate of an ordinary initial window at the present round trip. A crowded link gives a lower measurement. */
+    private double ordinaryRate;
+
     private long burstStartMicros;
     private long bulkStartMicros;
     private int burstBytes;
@@ -48,7 +53,7 @@ final class PacingPolicy {
 
     /** Returns the limit in bytes a second. */
     double getRate() {
-        return Math.min(statedRate, measuredRate);
+        return Math.min(statedRate, Math.max(measuredRate, ordinaryRate));
     }
 
     /** Returns whether further frames must wait. */
@@ -56,9 +61,9 @@ final class PacingPolicy {
         return phase == Phase.PROBING;
     }
 
-    /** Returns whether {@link #recordInfo} can change the rate. */
-    boolean needsInfo() {
-        return isProbing() || measuredRate < statedRate;
+    /** Returns whether a probe has set a limit that {@link #recordInfo} can raise. */
+    boolean followsDeliveries() {
+        return measuredRate < statedRate;
     }
 
     /** Returns whether the frame completes the first burst. The caller then calls {@link #startProbe}. */
@@ -103,6 +108,7 @@ final class PacingPolicy {
 
     private void setMeasuredRate(double rate, TcpInfo info) {
         phase = Phase.OPEN;
+        ordinaryRate = ORDINARY_WINDOW_BYTES * 1e6 / info.smoothedRoundTripMicros();
         double limit = Math.max(rate, DELIVERY_RATE_GAIN * (double) info.deliveryRate());
         measuredRate = limit > MAX_MEASURED_RATE ? UNLIMITED : limit;
     }

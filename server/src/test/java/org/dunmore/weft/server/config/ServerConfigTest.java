@@ -47,6 +47,10 @@ class ServerConfigTest {
                     client.registration = 'yes'             | client.registration: expected one of [closed, token, open]
                     client.trusted_proxies = ['proxy.test'] | client.trusted_proxies: expected an IP address
                     client.rate_limit = 'false'             | client.rate_limit: expected true or false
+                    federation.uplink_mbit_s = 0            | federation.uplink_mbit_s: expected a number from 0.008
+                    federation.uplink_mbit_s = nan          | federation.uplink_mbit_s: expected a number from 0.008
+                    federation.uplink_mbit_s = 1e999        | federation.uplink_mbit_s: expected a number from 0.008
+                    federation.downlink_mbit_s = '2'        | federation.downlink_mbit_s: expected a number from 0.008
                     client.listen = 8008                    | client.listen: expected a string
                     client.listen = 'camp.example:8008'     | client.listen: expected an IP address
                     client.tls_key_file = 'https.key'       | client.tls_certificate_file: a path is required

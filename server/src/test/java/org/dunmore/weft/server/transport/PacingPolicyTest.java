@@ -42,6 +42,8 @@ class PacingPolicyTest {
         startProbe();
         policy.recordInfo(createInfo(5, 1500, 40_000, 0), 975_000);
         assertThat(policy.isProbing()).isFalse();
+        assertThat(policy.getRate()).as("ten packets in a round trip").isEqualTo(22_625);
+        policy.recordInfo(createInfo(5, 3000, 3_400_000, 0), 5_000_000);
         assertThat(policy.getRate()).isEqualTo(4000);
     }
 
