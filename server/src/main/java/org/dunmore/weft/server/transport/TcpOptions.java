@@ -34,7 +34,7 @@ public final class TcpOptions {
             new IntegerUnixChannelOption("TCP_WINDOW_CLAMP", IPPROTO_TCP, 10);
 
     /** Holds the initial window of packaging/initial-window.sh, and what follows it until a loss is repaired. */
-    private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
+    static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
 
     /** What the kernel queues ahead of a live event: enough to keep the link full while the event loop imports a pack. */
     private static final double UNSENT_SECONDS = 0.2;

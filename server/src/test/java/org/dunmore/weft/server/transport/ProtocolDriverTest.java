@@ -89,11 +89,12 @@ class ProtocolDriverTest {
         }
         Thread.sleep(500);
         assertThat(beta.frames.size()).isLessThan(3);
-        assertThat(alpha.writtenBytes).isLessThan((long) Protocol.MAX_FRAME_BYTES * frameCount / 2);
+        int maxBufferedFrameCount = frameCount / 2 + TcpOptions.INITIAL_RECEIVE_WINDOW_BYTES / Protocol.MAX_FRAME_BYTES;
+        assertThat(alpha.writtenBytes).isLessThan((long) Protocol.MAX_FRAME_BYTES * maxBufferedFrameCount);
         alpha.emitEffects(new Effect.Close(1));
         beta.emitEffects(new Effect.SetReading(INBOUND_ID, true));
         assertThat(beta.takeInput()).isEqualTo("closed " + INBOUND_ID);
-        assertThat(beta.frames.size()).isLessThan(frameCount / 2);
+        assertThat(beta.frames.size()).isLessThan(maxBufferedFrameCount);
         assertThat(alpha.inputs).isEmpty();
     }
 
