@@ -106,6 +106,10 @@ final class EventLog {
         tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint, flat));
         if (row.entry().signature() != null) {
             retainRow(length - 1);
+            if (row.entry().sequence() > 1 && length - parentPositions[0] < Segment.ROW_COUNT) {
+                // The rows of a busy chain would otherwise stay until the collector has promoted them.
+                caches.rows().remove(roomNumber, parentPositions[0]);
+            }
         }
         if (tail.rowCount == Segment.ROW_COUNT) {
             sealTail(row.blockPosition() == NewRow.NO_BLOCK ? COMPRESSION : NO_COMPRESSION, cutPoint);

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.TreeSet;
@@ -51,6 +52,11 @@ final class PackStore {
     private final Alarm rebuildAlarm;
     private final ArrayDeque<LogRange> droppedRanges = new ArrayDeque<>();
     private final TreeSet<Integer> relayedPackStarts = new TreeSet<>();
+
+    /** The starts of the cached packs with few events, which end at {@code smallPackEndPosition}. */
+    private final IntArraySet smallPackStarts = new IntArraySet();
+
+    private int smallPackEndPosition;
     private PackBuilder.@Nullable Result unencodedPack;
     private int storedEndPosition;
 
@@ -126,7 +132,20 @@ final class PackStore {
         cachePack(pack);
     }
 
+    /** A stream reuses a small pack only if it ends the log, so a later one evicts it before the collector promotes it. */
     void cachePack(EncodedPack pack) {
+        LogRange range = pack.range();
+        if (range.getEventCount() < OutboundStream.MIN_TARGET_COUNT) {
+            if (range.getEndPosition() < smallPackEndPosition) {
+                return;
+            }
+            if (range.getEndPosition() > smallPackEndPosition) {
+                smallPackStarts.forEach((int start) -> cache.remove(room.getNumber(), start));
+                smallPackStarts.clear();
+                smallPackEndPosition = range.getEndPosition();
+            }
+            smallPackStarts.add(range.getStartPosition());
+        }
         cache.put(room.getNumber(), pack.range().getStartPosition(), pack);
     }
 
