@@ -40,8 +40,8 @@ final class Dialer {
         void onFailed(Peer peer, long dialStartMillis);
     }
 
-    /** The peer that a completed dial was meant for, and the address that it used. */
-    record Destination(Peer peer, String address) {}
+    /** The peer that a completed dial was meant for, the address that it used, and the duration of TLS. */
+    record CompletedDial(Peer peer, String address, long handshakeMillis) {}
 
     private enum Phase {
         CONNECTING,
@@ -56,6 +56,7 @@ final class Dialer {
         final long startMillis;
         final boolean handshakeCharged;
         Phase phase = Phase.CONNECTING;
+        long securingSinceMillis;
 
         Dial(long id, Peer peer, long startMillis, boolean handshakeCharged) {
             this.id = id;
@@ -118,6 +119,7 @@ final class Dialer {
         for (Dial dial : getDials(peer)) {
             if (dial.phase == Phase.CONNECTED) {
                 dial.phase = Phase.SECURING;
+                dial.securingSinceMillis = scheduler.getNow();
                 scheduler.emitEffect(new Effect.Secure(dial.id));
                 scheduleTimeout(
                         dial,
@@ -154,13 +156,13 @@ final class Dialer {
 
     /** Ends a dial whose handshake completed. Returns null if it was aborted. */
     @Nullable
-    Destination handleSecured(long connectionId) {
+    CompletedDial handleSecured(long connectionId) {
         Dial dial = dials.get(connectionId);
         if (dial == null) {
             return null;
         }
         removeDial(dial);
-        return new Destination(dial.peer, dial.address);
+        return new CompletedDial(dial.peer, dial.address, scheduler.getNow() - dial.securingSinceMillis);
     }
 
     void handleClosed(long connectionId) {

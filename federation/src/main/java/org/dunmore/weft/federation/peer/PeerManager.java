@@ -122,16 +122,17 @@ public final class PeerManager {
     }
 
     public void handleSecured(long connectionId, ServerCertificate certificate) {
-        Dialer.Destination destination = dialer.handleSecured(connectionId);
-        if (destination == null) {
+        Dialer.CompletedDial dial = dialer.handleSecured(connectionId);
+        if (dial == null) {
             return;
         }
         Peer peer = directory.getPeer(certificate.name());
-        Peer expectedPeer = destination.peer().isSeedPlaceholder() ? peer : destination.peer();
-        if (destination.peer().isSeedPlaceholder()) {
-            peer.recordRoundTrip(destination.peer().getRoundTripMillis(), scheduler.getNow());
+        Peer expectedPeer = dial.peer().isSeedPlaceholder() ? peer : dial.peer();
+        if (dial.peer().isSeedPlaceholder()) {
+            peer.recordRoundTrip(dial.peer().getRoundTripMillis(), scheduler.getNow());
         }
-        seeds.recordOwner(destination.address(), peer);
+        uplink.recordHandshake(peer, dial.handshakeMillis());
+        seeds.recordOwner(dial.address(), peer);
         addConnection(connectionId, certificate, true);
         if (!expectedPeer.isConnected() && !expectedPeer.getName().equals(context.getServerName())) {
             expectedPeer.handshakeFailed = true;

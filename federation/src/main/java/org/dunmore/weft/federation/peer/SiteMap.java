@@ -33,6 +33,7 @@ public final class SiteMap {
     private long windowStartMillis = Scheduler.DISTANT_PAST;
     private long windowBytes;
     private long peakWindowBytes;
+    private long peakMillis = Scheduler.DISTANT_PAST;
 
     SiteMap(String serverName) {
         this.serverName = serverName;
@@ -63,24 +64,27 @@ public final class SiteMap {
         }
     }
 
-    /** Returns the peak rate of the latest gap in bytes a second, or 0 if that is old. The link that it crossed is no slower. */
+    /** Returns the peak rate of recent gaps in bytes a second, or 0. The link that they crossed is no slower. */
     long getRecentGapRate(long now) {
-        return now - windowStartMillis < GAP_RATE_LIFETIME_MILLIS ? peakWindowBytes * 1000 / GAP_RATE_WINDOW_MILLIS : 0;
+        return now - peakMillis < GAP_RATE_LIFETIME_MILLIS ? peakWindowBytes * 1000 / GAP_RATE_WINDOW_MILLIS : 0;
     }
 
     private void recordArrivalRate(int byteCount, long now) {
         if (now - windowStartMillis >= GAP_RATE_WINDOW_MILLIS) {
-            peakWindowBytes = now - windowStartMillis < 2 * GAP_RATE_WINDOW_MILLIS ? peakWindowBytes : 0;
             windowStartMillis = now;
             windowBytes = 0;
         }
         windowBytes += byteCount;
-        peakWindowBytes = Math.max(peakWindowBytes, windowBytes);
+        if (windowBytes > peakWindowBytes || now - peakMillis >= GAP_RATE_LIFETIME_MILLIS) {
+            peakWindowBytes = windowBytes;
+            peakMillis = now;
+        }
     }
 
     /** Discards the rate of earlier gaps, which did not cross a link that has only now healed. */
     void resetGapRate() {
         windowStartMillis = Scheduler.DISTANT_PAST;
+        peakMillis = Scheduler.DISTANT_PAST;
     }
 
     /** Returns 0 for a link of 8 Mbit/s or more from the site of {@code peer}, and one more for each quarter of that. */

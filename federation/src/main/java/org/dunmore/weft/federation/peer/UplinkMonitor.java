@@ -19,6 +19,8 @@ final class UplinkMonitor {
     private static final int MAX_HEAL_SLOWDOWN = 1024;
     private static final int MAX_SLOWDOWN = 32;
     private static final long DOUBLING_MILLIS = 1200;
+    /** A handshake whose bytes add at most this to the round trip has crossed a link of over 400 kbit/s. */
+    private static final long FAST_HANDSHAKE_MILLIS = 25;
     /** A gap that arrives more slowly than this, in bytes a second, does not raise the budget. */
     private static final int SLOW_LINK_RATE = 50_000;
     /** One that arrives faster by this much restores the whole budget. */
@@ -33,6 +35,7 @@ final class UplinkMonitor {
     private long lastSaturatedMillis = Scheduler.DISTANT_PAST;
     private long sampledMillis = Scheduler.DISTANT_PAST;
     private long maxCongestionMillis;
+    private boolean hadFastHandshake;
 
     /** {@code peers} is a view of all peers. {@code lastBulkMillis} gives when part of a large gap was last stored. */
     UplinkMonitor(Collection<Peer> peers, SiteMap sites, LongSupplier lastBulkMillis) {
@@ -46,8 +49,14 @@ final class UplinkMonitor {
         if (now - lastRecoveryMillis > EPISODE_GAP_MILLIS) {
             firstRecoveryMillis = now;
             sites.resetGapRate();
+            hadFastHandshake = false;
         }
         lastRecoveryMillis = now;
+    }
+
+    /** Records that the TLS handshake with {@code peer} took {@code millis}. */
+    void recordHandshake(Peer peer, long millis) {
+        hadFastHandshake |= peer.isOverWan() && millis - peer.getMinRoundTripMillis() <= FAST_HANDSHAKE_MILLIS;
     }
 
     /** Returns whether rooms are reconnecting or a gap is arriving. */
@@ -74,7 +83,7 @@ final class UplinkMonitor {
                 lastBulkMillis.getAsLong() + MAX_BULK_PAUSE_MILLIS / 2);
         long doublingCount = Math.max(0, now - restartMillis) / DOUBLING_MILLIS;
         int slowdown =
-                (competesWithHeal ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN) >> Math.min(doublingCount, Integer.SIZE - 1);
+                (competesWithHeal && !hadFastHandshake ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN) >> Math.min(doublingCount, Integer.SIZE - 1);
         return Math.max(
                 1,
                 Math.min(slowdown, FULL_BUDGET_GAP_RATE / Math.max(1, sites.getRecentGapRate(now) - SLOW_LINK_RATE)));

@@ -116,7 +116,7 @@ class ConnectionPlannerTest {
                 .contains(seed.getName());
     }
 
-    /** Each server is the other's seed. The later one starts its handshake before it has accepted the other's. */
+    /** Each server is the other's seed. The later one has the lower name, and dials before it has accepted the other's dial. */
     @ParameterizedTest
     @ValueSource(ints = {400, 800, 1400})
     void laterOfTwoOverlappingDialsDoesNotReplaceTheConnection(int delayMillis) {
@@ -133,9 +133,9 @@ class ConnectionPlannerTest {
             }
         });
 
-        simulation.getServer(0).start();
-        simulation.runFor(delayMillis);
         simulation.getServer(1).start();
+        simulation.runFor(delayMillis);
+        simulation.getServer(0).start();
         simulation.runFor(30_000);
 
         assertThat(helloMillis.getLast() - helloMillis.getFirst()).isLessThanOrEqualTo(650);

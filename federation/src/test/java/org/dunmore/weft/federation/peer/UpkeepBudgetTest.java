@@ -1,0 +1,151 @@
+package org.dunmore.weft.federation.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.junit.jupiter.api.Test;
+
+/** The dials of one planner in a site of 50 servers. Every other peer is 600 ms away and answers no dial. */
+class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
+    private static final int SITE_SIZE = 50;
+
+    private long now = 1_000_000;
+    private long lastBulkMillis = Scheduler.DISTANT_PAST;
+    private final Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
+    private final List<Peer> peers = createPeers("east", 100, 600);
+    private final SiteMap sites = new SiteMap("self");
+    private final UplinkMonitor uplink = new UplinkMonitor(peers, sites, () -> lastBulkMillis);
+    private final ConnectionPlanner planner =
+            new ConnectionPlanner(scheduler, Peer.createSeedPlaceholder("self"), false, sites, uplink, this);
+
+    UpkeepBudgetTest() {
+        sites.updateOwnSite(createPeers("west", SITE_SIZE - 1, 1), _ -> null);
+    }
+
+    @Test
+    void searchStaysWithinTheSitesRateAndDoesNotDelayAGap() {
+        peers.forEach(peer -> peer.recordFailure(now, now));
+        String gapAddress = peers.getFirst().getAddresses().getFirst();
+
+        List<String> addresses = collectDials(100_000, () -> {
+            peers.forEach(peer -> planner.requestProbe(peer, DialPriority.SEARCH));
+            planner.requestProbe(peers.getFirst(), DialPriority.GAP);
+        });
+
+        assertThat(addresses).filteredOn(gapAddress::equals).hasSizeBetween(475, 505);
+        assertThat(addresses).filteredOn(address -> !address.equals(gapAddress)).hasSizeBetween(180, 205);
+    }
+
+    @Test
+    void searchVisitsHalfOfThePairsMoreOften() {
+        peers.forEach(peer -> peer.recordFailure(now, now));
+
+        List<String> addresses =
+                collectDials(500_000, () -> peers.forEach(peer -> planner.requestProbe(peer, DialPriority.SEARCH)));
+
+        List<Long> dialCounts = peers.stream()
+                .map(peer -> addresses.stream().filter(peer.getAddresses()::contains).count())
+                .toList();
+        assertThat(dialCounts).allMatch(count -> count >= 3);
+        assertThat(dialCounts).filteredOn(count -> count >= 13).hasSizeBetween(35, 65);
+    }
+
+    @Test
+    void recoveryOfOnePeerRetriesAllUrgentNeedsAtOnceAndNoOptionalOnes() {
+        peers.forEach(peer -> peer.recordFailure(now, now));
+        Runnable requests = () -> IntStream.range(1, 60)
+                .forEach(index ->
+                        planner.requestProbe(peers.get(index), index <= 20 ? DialPriority.REQUIRED : DialPriority.LAZY));
+        collectDials(10_000, requests);
+
+        planner.recordConnected(peers.getFirst());
+
+        assertThat(collectDials(100, requests)).hasSize(20);
+    }
+
+    @Test
+    void budgetRestartsLowAfterAHealUntilTimeOrAFastGapRestoresIt() {
+        uplink.recordRecovery(now);
+        assertThat(uplink.getSlowdown(now)).isEqualTo(1024);
+        assertThat(uplink.getSlowdown(now + 6000)).isEqualTo(32);
+
+        sites.recordGapBytes(peers.getFirst(), 2_000_000, now + 6000);
+
+        assertThat(uplink.getSlowdown(now + 6000)).isEqualTo(1);
+    }
+
+    @Test
+    void fastHandshakeLimitsTheSlowdownBesideASlowGap() {
+        lastBulkMillis = now;
+        uplink.recordHandshake(peers.getFirst(), 700);
+        assertThat(uplink.getSlowdown(now)).isEqualTo(1024);
+
+        uplink.recordHandshake(peers.getFirst(), 610);
+
+        assertThat(uplink.getSlowdown(now)).isEqualTo(32);
+    }
+
+    @Test
+    void latePeersAloneSlowTheBudgetOnlyWithinALimit() {
+        for (int peerCount = 1; peerCount <= 2; peerCount++) {
+            for (long endMillis = now + 60_000; now < endMillis; now += 1000) {
+                peers.subList(0, peerCount).forEach(peer -> peer.recordRoundTrip(2000, now));
+                assertThat(uplink.getSlowdown(now)).isLessThanOrEqualTo(peerCount == 1 ? 1 : 1024);
+            }
+        }
+
+        assertThat(uplink.getSlowdown(now)).isEqualTo(32);
+    }
+
+    /** Runs {@code requests} each second for {@code durationMillis}, and returns the dialed addresses. */
+    private List<String> collectDials(long durationMillis, Runnable requests) {
+        List<String> addresses = new ArrayList<>();
+        for (long endMillis = now + durationMillis; now < endMillis; now += 10) {
+            if (now % 1000 == 0) {
+                requests.run();
+            }
+            scheduler.runDueTimers();
+            for (Effect effect : scheduler.drainEffects()) {
+                if (effect instanceof Effect.Dial dial) {
+                    addresses.add(dial.address());
+                }
+            }
+        }
+        return addresses;
+    }
+
+    private static List<Peer> createPeers(String prefix, int count, int roundTripMillis) {
+        List<Peer> created = IntStream.range(0, count)
+                .mapToObj(index -> Peer.createSeedPlaceholder(prefix + index))
+                .toList();
+        created.forEach(peer -> peer.recordRoundTrip(roundTripMillis, 0));
+        return created;
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return now;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return now;
+    }
+
+    @Override
+    public void onReachabilityChanged(Peer peer) {}
+
+    @Override
+    public void onDescriptorMissing() {}
+
+    @Override
+    public long getLastAppendMillis() {
+        return Scheduler.DISTANT_PAST;
+    }
+}
