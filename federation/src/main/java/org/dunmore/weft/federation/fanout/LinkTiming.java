@@ -40,7 +40,7 @@ final class LinkTiming {
     }
 
     long getAnnounceIntervalMillis(RoomLink link) {
-        boolean wan = link.getPeer().hasLongRoundTrip();
+        boolean wan = link.getPeer().isOverWan();
         long interval = wan ? WAN_INTERVAL_MILLIS : LAN_INTERVAL_MILLIS;
         return switch (link.isEager() && !link.isSending() ? LinkMode.LAZY : link.getMode()) {
             case LAZY ->

@@ -200,14 +200,6 @@ public final class Peer {
         return path.isWan();
     }
 
-    public boolean hasShortRoundTrip() {
-        return !isOverWan();
-    }
-
-    public boolean hasLongRoundTrip() {
-        return isOverWan();
-    }
-
     public PeerStatus getStatus(long now) {
         boolean throttled = protocolFaults.getEndMillis() > now || overheadBudget.getAvailableMillis(now) > now;
         return new PeerStatus(

@@ -82,8 +82,8 @@ final class UplinkMonitor {
                 Math.max(firstRecoveryMillis, lastSaturatedMillis),
                 lastBulkMillis.getAsLong() + MAX_BULK_PAUSE_MILLIS / 2);
         long doublingCount = Math.max(0, now - restartMillis) / DOUBLING_MILLIS;
-        int slowdown =
-                (competesWithHeal && !hadFastHandshake ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN) >> Math.min(doublingCount, Integer.SIZE - 1);
+        int slowdown = (competesWithHeal && !hadFastHandshake ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN)
+                >> Math.min(doublingCount, Integer.SIZE - 1);
         return Math.max(
                 1,
                 Math.min(slowdown, FULL_BUDGET_GAP_RATE / Math.max(1, sites.getRecentGapRate(now) - SLOW_LINK_RATE)));

@@ -121,7 +121,7 @@ final class LinkAdvertiser {
             interval = 0;
         }
         long dueMillis = lastAnnounceMillis + interval;
-        if (link.getMode() == LinkMode.NONE && !peer.hasShortRoundTrip() && replica.isJoined()) {
+        if (link.getMode() == LinkMode.NONE && peer.isOverWan() && replica.isJoined()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
         }

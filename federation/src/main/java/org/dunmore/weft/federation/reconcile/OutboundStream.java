@@ -285,15 +285,15 @@ final class OutboundStream implements Connection.StreamWorker {
 
     /** Starts to send {@code pack}, after a worker has shortened it if the link is slow. Returns the cost. */
     private long encodeForLink(byte[] pack, int limit) {
-        Coding coding = connection.getPeer().hasShortRoundTrip()
-                ? Coding.STORED
-                : replica.getLoadBudgets()
+        Coding coding = connection.getPeer().isOverWan()
+                ? replica.getLoadBudgets()
                         .packCompactor
                         .selectCoding(
                                 pack,
                                 connection.getWriteRate(),
                                 creditBytes > request.creditBytes() / 2,
-                                replica.getNow());
+                                replica.getNow())
+                : Coding.STORED;
         if (coding == Coding.STORED) {
             startPack(pack, limit);
             return 0;

@@ -50,7 +50,8 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
                 collectDials(500_000, () -> peers.forEach(peer -> planner.requestProbe(peer, DialPriority.SEARCH)));
 
         List<Long> dialCounts = peers.stream()
-                .map(peer -> addresses.stream().filter(peer.getAddresses()::contains).count())
+                .map(peer ->
+                        addresses.stream().filter(peer.getAddresses()::contains).count())
                 .toList();
         assertThat(dialCounts).allMatch(count -> count >= 3);
         assertThat(dialCounts).filteredOn(count -> count >= 13).hasSizeBetween(35, 65);
@@ -60,8 +61,8 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
     void recoveryOfOnePeerRetriesAllUrgentNeedsAtOnceAndNoOptionalOnes() {
         peers.forEach(peer -> peer.recordFailure(now, now));
         Runnable requests = () -> IntStream.range(1, 60)
-                .forEach(index ->
-                        planner.requestProbe(peers.get(index), index <= 20 ? DialPriority.REQUIRED : DialPriority.LAZY));
+                .forEach(index -> planner.requestProbe(
+                        peers.get(index), index <= 20 ? DialPriority.REQUIRED : DialPriority.LAZY));
         collectDials(10_000, requests);
 
         planner.recordConnected(peers.getFirst());
