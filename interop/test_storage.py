@@ -8,7 +8,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from cluster_case import SEED, WEFT, ClusterTestCase, await_convergence, create_clients, wait_until
+from cluster_case import SEED, WEFT, ClusterTestCase, await_convergence, await_event, create_clients, wait_until
 from sync_client import Connection, map_bodies
 
 GAP_EVENT_COUNT = 2400

@@ -192,3 +192,65 @@ Of over 245,000 messages none was missing or repeated, all histories were equal,
 - The power losses on separate machines ran only at d6c2fd8. That commit was reverted, so the product code is that of 5deeee2, which differs in resuming the offers of a join.
 - P3's "normal speed" and P7 are still measured and not judged. No run had more than 40 servers, and no scenario has a server behind NAT.
 - By arithmetic, a reader who alternates among more than about 40 text blocks exceeds the page cache, and decompresses a block for each event. That was not measured.
+
+# The fourth audit
+
+It checked causal resolution, recovery, erasure, the client API and the fair shares of clients. The auditor wrote none of them. All runs are single,
+on a shared 32-core machine at a load average of 10 to 65.
+
+## What held on real servers
+
+| Kind | Input that no test had | Result |
+|---|---|---|
+| Merges | A three-way cut with an unban, a kick, invites and a hand-over of power, under clocks wrong by +63, −29 and −54 years | Every change stayed |
+| Wipe | 2,200 rooms, with 20 bans during the outage | The first `/joined_rooms`, after 3.3 s, had all 2,180 |
+| Restore | Retries of 300 equal messages, a redaction, a custom type and a redacted message | All returned their first ID |
+| Log damage | Four truncations and two zeroed ranges | `weft verify` failed each time, and changed no file |
+| Client API | 12 invalid filters, 37 other requests, 5,001 unread messages, four backups beside a purge | Finding 7, and the gaps under "Left open" |
+| Overload | Nine new loads, such as `/relations` of 12,000 children, 500 logins and 2,000 remote profile queries | No request of the other user failed |
+
+## Findings
+
+| | Fault | Fix |
+|---|---|---|
+| 1 | A ban usually precedes the redactions of its target's messages. The origin never saw those, so the text stayed everywhere | A top-level server asks the origin for proofs. Six events left its export in 6.0 s |
+| 2 | A wiped server answered before a far seed had. At a round trip of 1.4 s the sweep also dropped a peer whose first dial had timed out | Room lists wait for the seeds' dials, and for 3 of the longest known round trips. Simulated from 600 to 2,500 ms |
+| 3 | By reading: after a plain restart, a peer that withheld its list delayed sends for 10 s in rooms of which it was no member | A held room waits only for its members |
+| 4 | `repeated-restore` and `restore-all` had 6 and 4 `send_failed` at seed 51207. A user who was not joined got 503 at once, and 403 on a retry | The request waits up to 10 s for the comparison. Both pass at that seed |
+| 5 | Registration after a known loss got 503 at once | It waits too |
+| 6 | `/members` ignored `at`; nested threads and repeated reactions were accepted | As specified. `at` undoes only changes that the user may read |
+| 7 | An edit counted as unread | It does not |
+| 8 | By reading: a relation between `body` and `msgtype` passed for a plain message, so `/event` could omit its aggregation | Content with a nested object is stored verbatim |
+| 9 | Two fixes had no test: a non-member's `Backlog`, and the idle cost of invites | `ReadRightsTest`, `InviteTest` |
+
+For finding 1, an origin that has left cannot learn of demotions. If it signed for any moderator that it remembers, a demoted one could destroy all that it wrote, and requiring a
+second server fails against two that collude. No member can demote the joined users with the highest level, so only their servers may ask. These options were compared on paper.
+My first version left the origin's own copy in place, which only the real run showed.
+
+For finding 2, waiting for the seed was not enough: the directory arrives a round trip after the seed's list, and the first dial of each peer ends after 950 ms.
+
+## Changes to existing tests
+
+| Change | Judgement |
+|---|---|
+| `RandomWorkload`: 12 s instead of 2 s after a start, once any peer was reached | Looser than needed. It is now 2 s plus 5 round trips to a member; 12 s remain only after a disk loss, where the design requires the wait. No P3 failure in 2,100 seeds |
+| `test_storage.py`: redacted content must be absent from exports | Right, but it also gave all other content 60 s. That is checked at once again |
+| `MessageCodecTest`: the encoding is a prefix of the frame | Needed, since unknown fields are skipped. Every byte that is read must still be canonical |
+| `provokeSubscription` | Stricter: it makes the victim read the attacker's packs, and no assertion changed |
+| `RemovalTest`: a dropped join in place of a kick | Needed, since every member can now prove a kick. A new test covers the kick |
+| Deleted tests of 1,100 rooms, a damaged log record, unread counts and the slow-link bound | Replaced in `RecoveryTest`, `LogDamageTest`, `UnreadCountTest` and `HealReportTest` |
+| `PeerChecker`, `ConvergenceRule`, `RandomRun`, the checker, `HttpServerTest` | Stricter, or following a decided change of behavior |
+| `CapabilityTest` failed, because its paths lacked the web client's version | Corrected, with a second traversal path |
+
+## Left open
+
+- **Self-demotion on a hostile server cannot bind.** "Promote A and step down" and a concurrent "promote B and step down" have the same authority, and the server chooses every tie-breaker.
+- **Hostile peers can delay room lists** by 10 to 60 s after a start. They look like a slow link, and an earlier answer could be short.
+- **Connection bursts.** Three of the nine loads had a slowest send of 251, 262 and 272 ms, at a load average of 50 and on a server that had just started. They were not repeated on a quiet machine.
+- **Resolution's speed** with many state changes was not worked on ([causal-resolution.md](causal-resolution.md#cost)).
+- A server that left before a redaction keeps other origins' text, because it may read nothing later.
+- Unread counts include `m.notice`, and have no `highlight_count`. `/sync` accepts any value of `full_state`.
+- A truncated log passes `weft verify` if `CONFIRMED` is missing too.
+
+A hostile scenario with skewed clocks had left 52 sends unconfirmed. In a repetition there were 54, all at the two hostile servers; the errors that I read were refused connections.
+At seed 61903, `many-rooms`, `restore-all`, `rolling-wipe`, `copy-generations`, `long-round-trip` and `power-losses` had no violation.
