@@ -43,7 +43,7 @@ final class ParentSelector {
     /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
     private static final long SETTLE_MILLIS = 8000;
 
-    /** A working parent is not exchanged for one whose last suspension ended within this time. */
+    /** A peer counts as demoted for this long after a suspension. */
     private static final long PROBATION_MILLIS = 300_000;
 
     /** A room with this many other servers is large. Only the top members of its sites link to other sites. */
@@ -166,6 +166,7 @@ final class ParentSelector {
         if (parent != null
                 && !parent.equals(winner)
                 && neighbors.contains(winner)
+                && !isDemoted(winner, now)
                 && !isDemoted(parent, now)
                 && now - parentSinceMillis > parent.getPeriodMillis()) {
             replaceLateParent(winner, now);
@@ -192,7 +193,8 @@ final class ParentSelector {
 
     private boolean isDemoted(Peer peer, long now) {
         Backoff demotion = demotions.get(peer);
-        return replica.isSuspended(peer) || (demotion != null && now < demotion.getEndMillis());
+        return now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
+                || (demotion != null && now < demotion.getEndMillis());
     }
 
     boolean mayLinkToOtherSites() {
@@ -289,21 +291,30 @@ final class ParentSelector {
             return;
         }
         Peer preferred = neighbors.isEmpty() ? parent : neighbors.getFirst();
-        if (preferred.equals(parent)
-                || !preferred.isConnected()
-                || now - replica.getLink(preferred).getBudget().getSuspendedUntil() <= PROBATION_MILLIS) {
+        if (preferred.equals(parent) || !preferred.isConnected()) {
             return;
         }
         boolean idle = !replica.isGapReported(null)
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                 && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
-        boolean better = preferred.isShared()
-                ? (getPathCost(preferred) < getPathCost(parent) || getRankInSite(preferred) < getRankInSite(parent))
-                        && (idle || (now - parentSinceMillis < parent.getRoundTripMillis() && demotions.isEmpty()))
-                : demotions.containsKey(preferred) ? idle && parent.isShared() : idle || parent.isShared();
-        if (better) {
+        if (isWorthExchanging(parent, preferred, idle, now)) {
             setParent(preferred, now);
         }
+    }
+
+    private boolean isWorthExchanging(Peer current, Peer preferred, boolean idle, long now) {
+        if (isDemoted(preferred, now)) {
+            return false;
+        }
+        if (isDemoted(current, now)) {
+            return now - replica.getLastBulkMillis() > current.getPeriodMillis();
+        }
+        if (!preferred.isShared()) {
+            return demotions.containsKey(preferred) ? idle && current.isShared() : idle || current.isShared();
+        }
+        boolean justChosen = now - parentSinceMillis < current.getRoundTripMillis() && demotions.isEmpty();
+        return (idle || justChosen)
+                && (getPathCost(preferred) < getPathCost(current) || getRankInSite(preferred) < getRankInSite(current));
     }
 
     /** Moves a busy room to another site's link if live traffic has filled the parent's. Returns whether it did. */

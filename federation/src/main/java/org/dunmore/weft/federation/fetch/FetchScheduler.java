@@ -132,7 +132,7 @@ public final class FetchScheduler {
     private boolean isStalled(Candidate candidate, @Nullable FetchTarget target, RoomState room, long now) {
         Peer peer = candidate.source.getPeer();
         long periodMillis = peer.getPeriodMillis();
-        if (room.sourceOverdue && room.siteRank == 0 && target != null && peer.isOverWan() && !peer.isOverdue()) {
+        if (room.sourceOverdue && !peer.isPathSaturated() && target != null && peer.isOverWan() && !peer.isOverdue()) {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }

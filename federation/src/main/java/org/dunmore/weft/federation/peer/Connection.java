@@ -34,6 +34,9 @@ public final class Connection {
 
     private static final long MIN_PONG_INTERVAL_MILLIS = 200;
 
+    /** A flood costs each server about 250 KB before it is refused, so this keeps it to 50 kB/s for a site. */
+    private static final int WAN_REFUSAL_FACTOR = 5;
+
     private static final int ROOM_ALLOWANCE_COST = 2500;
     private static final int ROOM_ALLOWANCE_BYTES = 1000;
 
@@ -312,7 +315,8 @@ public final class Connection {
     /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
     public void rejectPeer(String cause) {
         // The peer can repeat the violation at each server that shares this one's link.
-        peer.protocolFaults.recordFailure(scheduler.getNow(), peer.isOverWan() ? owner.getOwnSiteSize() : 1);
+        peer.protocolFaults.recordFailure(
+                scheduler.getNow(), peer.isOverWan() ? WAN_REFUSAL_FACTOR * owner.getOwnSiteSize() : 1);
         peer.evidence = cause;
         LOG.warn("Refusing {}: {}", peer.getName(), cause.replaceAll("\\p{Cntrl}", "?"));
         close(true, cause);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives the {@link FetchScheduler} the links whose announced events are missing, and applies the outcome of trials. */
 final class RoomFetcher {
     private static final int IDLE_STREAM_PERIODS = 5;
+    private static final long MAX_SOURCE_SILENCE_MILLIS = 3 * RoomReplica.BUSY_INTERVAL_MILLIS;
 
     private final FetchScheduler scheduler = new FetchScheduler();
     private final Dissemination tree;
@@ -70,7 +71,7 @@ final class RoomFetcher {
                             lastBusyMillis,
                             loadBudgets.getFetchDelayMillis(now),
                             gapReported,
-                            lastGapSource != null && lastGapSource.isOverdue(),
+                            isGapSourceSilent(gapReported, now),
                             tree.getSiteRank(),
                             findUnusedSites(links)),
                     now);
@@ -123,6 +124,18 @@ final class RoomFetcher {
         if (source.getLossCount() == 0 && source.getReason() == FetchReason.STALLED_SOURCE) {
             loadBudgets.recordOvertakenStream(now);
         }
+    }
+
+    /** The source of a gap is pinged whenever it pauses. Only its successor acts on its silence. */
+    private boolean isGapSourceSilent(boolean gapReported, long now) {
+        Connection connection = lastGapSource == null ? null : lastGapSource.getConnection();
+        if (connection == null) {
+            return false;
+        }
+        Peer source = connection.getPeer();
+        long timeoutMillis = MAX_SOURCE_SILENCE_MILLIS + source.getRoundTripMillis() + connection.getCongestionMillis();
+        boolean silent = source.isOverdue() || (gapReported && !connection.wasHeardSince(now - timeoutMillis));
+        return silent && tree.getSiteRank() <= (source.isShared() || source.isOverdue() ? 0 : 1);
     }
 
     private long findMissingSinceMillis(RoomLink link, Connection connection, long now) {

@@ -101,8 +101,12 @@ public final class RoomReplica {
     }
 
     public boolean isSuspended(Peer peer) {
+        return getSuspendedUntil(peer) > getNow();
+    }
+
+    public long getSuspendedUntil(Peer peer) {
         RoomLink link = links.get(peer);
-        return link != null && link.isSuspended();
+        return link == null ? Scheduler.DISTANT_PAST : link.getBudget().getSuspendedUntil();
     }
 
     public Dissemination getDissemination() {

@@ -83,8 +83,6 @@ public sealed interface Message {
     record Announce(RoomId roomId, List<EventId> tips, List<ChainLength> chainLengths) implements RoomMessage {
         public static final int MAX_TIPS = 256;
         public static final int MAX_CHAIN_LENGTHS = 2048;
-        /** About 50 KB, against which a handshake or a list of chain lengths is cheap. */
-        public static final int LARGE_GAP_EVENT_COUNT = 1024;
 
         public Announce(RoomId roomId, List<EventId> tips) {
             this(roomId, tips, List.of());
