@@ -24,6 +24,9 @@ public final class PackBuilder {
 
     private static final int TARGET_WEIGHT = Pack.MAX_WEIGHT * 3 / 4;
 
+    /** Each branch has its own signature, so more of them in a pack save nothing, and a relay cannot divide the pack. */
+    private static final int TARGET_BRANCH_COUNT = 512;
+
     /**
      * A pack and where the next one starts.
      *
@@ -76,6 +79,7 @@ public final class PackBuilder {
         int selectedCount = 0;
         int skippedCount = 0;
         int weight = 0;
+        int branchCount = 0;
         int contentBytes = 0;
         boolean forked = room.getChains().getBranchCount()
                 > room.getChains().getOrigins().size();
@@ -93,6 +97,7 @@ public final class PackBuilder {
                 skippedCount = 0;
                 if (forked) {
                     recordTip(event);
+                    branchCount += room.getChains().getBranch(event.getBranchIndex()).firstPosition == position ? 1 : 0;
                 }
                 if (events.size() > Pack.MAX_EVENTS || weight > Pack.MAX_WEIGHT) {
                     // The rows between two cut points arrived in one pack, so an earlier cut point exists.
@@ -104,6 +109,7 @@ public final class PackBuilder {
                 selectedCount = events.size();
                 boolean full = selectedCount >= targetCount
                         || weight >= TARGET_WEIGHT
+                        || branchCount >= TARGET_BRANCH_COUNT
                         || contentBytes >= targetContentBytes
                         || skippedCount >= MAX_SKIPPED_ROWS;
                 // A merge event cites the fork tips before it, which the receiver would otherwise charge for.
