@@ -34,6 +34,8 @@ final class SimulatedTraffic {
 
     private record LiveEvent(int origin, long sentMicros) {}
 
+    long lastReleaseMillis;
+    long healMillis;
     final GapMeter gapMeter;
     final LatencyRecorder latencies;
 
@@ -136,12 +138,20 @@ final class SimulatedTraffic {
             for (int position = lengths.getOrDefault(room.getId(), 0); position < room.getLength(); position++) {
                 LiveEvent event = liveEvents.get(room.getEvent(position).getId());
                 if (event != null) {
-                    latencies.recordLatency(
-                            LatencyRecorder.Metric.DELIVERY,
-                            event.origin,
-                            server.getIndex(),
-                            event.sentMicros,
-                            getNowMicros());
+                    long storedMillis = simulation.getNowMillis();
+                    room.gapHold.runWhenVisible(
+                            position,
+                            () -> lastReleaseMillis = simulation.getNowMillis() > storedMillis
+                                    ? simulation.getNowMillis()
+                                    : lastReleaseMillis);
+                    room.gapHold.runWhenVisible(
+                            position,
+                            () -> latencies.recordLatency(
+                                    LatencyRecorder.Metric.DELIVERY,
+                                    event.origin,
+                                    server.getIndex(),
+                                    event.sentMicros,
+                                    getNowMicros()));
                 }
             }
             lengths.put(room.getId(), room.getLength());
