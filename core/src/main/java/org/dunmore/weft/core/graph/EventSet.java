@@ -89,12 +89,6 @@ public final class EventSet {
         return true;
     }
 
-    public EventSet copySet() {
-        EventSet copy = new EventSet(room);
-        copy.maxSequences = maxSequences.clone();
-        return copy;
-    }
-
     public boolean contains(StoredEvent event) {
         return event.getSequence() <= getMaxSequence(event.getBranchIndex());
     }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One room: a causally closed, append-only log in topological order, and the state that it defines. */
 public final class Room {
-    public final GapHold gapHold = new GapHold();
-
     /** The branch on which this process last authored an event. */
     @Nullable
     Branch authoredBranch;

@@ -212,7 +212,6 @@ public final class RoomRegistry {
     }
 
     void notifyAppended(Room room, int startPosition, List<NewRow> rows) {
-        room.gapHold.handleAppended(room, startPosition);
         int position = startPosition;
         for (NewRow row : rows) {
             BiConsumer<Room, StoredEvent> listener =
@@ -267,12 +266,6 @@ public final class RoomRegistry {
             if (!tip.equals(ownBranch)) {
                 positions.add(tip.headPosition);
             }
-        }
-        if (room.gapHold.isActive()) {
-            positions.clear();
-            room.gapHold.visibleTips.stream()
-                    .filter(tip -> ownBranch == null || tip != ownBranch.headPosition)
-                    .forEach(positions::add);
         }
         positions.removeElements(0, Math.max(0, positions.size() - Event.MAX_PARENTS));
         if (ownBranch != null) {

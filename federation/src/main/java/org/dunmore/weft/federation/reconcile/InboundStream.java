@@ -134,7 +134,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return;
         }
         recordProgress(chunk);
-        if (chunk.offset() == 0 && end == chunk.packLength()) {
+        if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;
             enqueueItem(new Item(chunk.bytes(), PackCodec.readEventCount(chunk.bytes()), null));
             return;

@@ -46,14 +46,6 @@ final class OutboundStream implements Connection.StreamWorker {
     private static final int BUILT_EVENT_COST = 2;
     private static final int CHUNK_COST = 30;
 
-    /** Prototype, off because it gains nothing alone: journal/live-messages-behind-a-gap.md. */
-    private static final boolean SENDS_LIVE_EVENTS_FIRST = Boolean.getBoolean("weft.liveEventsFirst");
-
-    private final java.util.BitSet earlyPositions = new java.util.BitSet();
-    private int liveCursor;
-    private EventSet heldBeforePack;
-    private int pendingStartPosition;
-
     private final RoomReplica replica;
     private final Room room;
     private final RoomLink link;
@@ -101,8 +93,6 @@ final class OutboundStream implements Connection.StreamWorker {
         this.request = request;
         this.holdings = holdings;
         requestedLength = room.getLength();
-        heldBeforePack = new EventSet(room);
-        liveCursor = Math.max(0, requestedLength - MAX_SKIPPED_ROWS);
         resumePoint = request.resumePoint();
         creditBytes = request.creditBytes();
         targetCount = connection.getPeer().isShared() ? MIN_TARGET_COUNT : MAX_TARGET_COUNT;
@@ -159,10 +149,7 @@ final class OutboundStream implements Connection.StreamWorker {
         return !closed
                 && !compacting
                 && replica.getNow() >= startMillis
-                && (pendingPack != null
-                        || hasUnscannedEvents()
-                        || hasStaleRights()
-                        || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
+                && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
                 && replica.getRights().isCurrentFor(connection.getPeer().getName());
     }
 
@@ -178,9 +165,6 @@ final class OutboundStream implements Connection.StreamWorker {
                 connection.sendMessage(new StreamStatus(request.streamId(), Status.FORBIDDEN));
                 return cost;
             }
-        }
-        if (hasUnscannedEvents()) {
-            cost += sendIndependentEvents();
         }
         if (pendingPack == null
                 && cursor < getLimit()
@@ -198,62 +182,6 @@ final class OutboundStream implements Connection.StreamWorker {
                     new StreamStatus(request.streamId(), canServe() ? Status.CAUGHT_UP : Status.FORBIDDEN));
         }
         return cost;
-    }
-
-    private boolean hasUnscannedEvents() {
-        return SENDS_LIVE_EVENTS_FIRST
-                && mayRead
-                && Math.max(cursor, liveCursor) < getLimit()
-                && (pendingPack != null || creditBytes <= 0 || getLimit() - cursor > MAX_INTERLEAVED_EVENT_COUNT);
-    }
-
-    /** Sends the live events beyond {@code cursor} whose parents the peer has received whole. */
-    private long sendIndependentEvents() {
-        EventSet held = holdings.getEvents();
-        int startPosition = Math.max(cursor, liveCursor);
-        int count = 0;
-        for (liveCursor = startPosition; liveCursor < getLimit(); liveCursor++) {
-            var event = room.getEvent(liveCursor);
-            if (room.getChains().getBranch(event.getBranchIndex()).getHeadSequence() - event.getSequence()
-                            < MAX_INTERLEAVED_EVENT_COUNT
-                    && !held.contains(event)
-                    && IntStream.of(event.getParentPositions()).allMatch(parent -> isDelivered(parent, held))) {
-                earlyPositions.set(liveCursor);
-                startPosition = count++ == 0 ? liveCursor : startPosition;
-            }
-            if (count > 0 && event.isCutPoint()) {
-                liveCursor++;
-                break;
-            }
-        }
-        Pack pack = count == 0
-                ? null
-                : PackBuilder.buildPack(
-                                room,
-                                startPosition,
-                                liveCursor,
-                                MAX_TARGET_COUNT,
-                                event -> !earlyPositions.get(event.getPosition()))
-                        .pack();
-        byte[] bytes = pack == null || !pack.hasCoveringSignatures() ? null : PackCodec.encode(pack);
-        if (bytes == null || bytes.length > PackChunk.MAX_BYTES) {
-            earlyPositions.clear(startPosition, liveCursor);
-            return 1;
-        }
-        IntStream.range(startPosition, liveCursor)
-                .filter(earlyPositions::get)
-                .forEach(position -> held.add(room.getEvent(position)));
-        creditBytes -= bytes.length;
-        connection.sendMessage(new PackChunk(request.streamId(), held.countMissing(), bytes.length, 0, bytes));
-        return CHUNK_COST;
-    }
-
-    private boolean isDelivered(int position, EventSet held) {
-        boolean inPendingPack = pendingPack != null
-                && position >= pendingStartPosition
-                && position < cursor
-                && !heldBeforePack.contains(room.getEvent(position));
-        return earlyPositions.get(position) || (!inPendingPack && held.contains(room.getEvent(position)));
     }
 
     private boolean hasStaleRights() {
@@ -332,8 +260,6 @@ final class OutboundStream implements Connection.StreamWorker {
             return MAX_SKIPPED_ROWS / 16;
         }
         int startPosition = cursor;
-        pendingStartPosition = cursor;
-        heldBeforePack = held.copySet();
         if (cursor > skipStart) {
             stored = packs.findStoredPack(cursor);
         }

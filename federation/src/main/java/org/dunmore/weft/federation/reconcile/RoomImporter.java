@@ -91,12 +91,6 @@ final class RoomImporter {
         RoomLink link = stream.link;
         Connection connection = stream.connection;
         endAuthorization(stream);
-        if (bytes.length >= 4 * InboundStream.MIN_GAP_PACK_BYTES && room.gapHold.startGapPack(room, replica.getNow())) {
-            context.scheduler()
-                    .scheduleAction(
-                            replica.getNow() + org.dunmore.weft.core.graph.GapHold.MAX_HOLD_MILLIS,
-                            room.gapHold::releaseEvents);
-        }
         LogRange range = replica.getSendLimit().commitImport(packImport);
         int eventCount = PackCodec.readEventCount(bytes);
         link.recordImport(range, eventCount, bytes.length, packImport);

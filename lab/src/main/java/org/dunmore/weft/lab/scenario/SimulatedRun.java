@@ -108,10 +108,6 @@ final class SimulatedRun {
             report.put("failure", e.getMessage());
         }
         usage.putFigures(report);
-        simulation.runFor(org.dunmore.weft.core.graph.GapHold.MAX_HOLD_MILLIS);
-        report.put("last_release_seconds", Math.max(0, traffic.lastReleaseMillis - traffic.healMillis) / 1000.0);
-        var histogram = traffic.latencies.getHistogram(LatencyRecorder.Metric.DELIVERY, LatencyRecorder.Phase.HEAL);
-        report.put("late_percent", 100 - histogram.getPercentileAtOrBelowValue(2_000_000));
         ObjectNode latencies = report.putObject("delivery_latency_ms");
         for (LatencyRecorder.Phase phase : LatencyRecorder.Phase.values()) {
             latencies.set(
@@ -230,7 +226,6 @@ final class SimulatedRun {
             case Step.Heal _ -> {
                 simulation.runFor(simulation.getRandom().nextInt(1000));
                 blockedFlows.clear();
-                traffic.healMillis = simulation.getNowMillis();
                 network.healNetwork();
                 changeTopology(traffic.getTopology().withoutDrops(), false);
             }

@@ -34,8 +34,6 @@ final class SimulatedTraffic {
 
     private record LiveEvent(int origin, long sentMicros) {}
 
-    long lastReleaseMillis;
-    long healMillis;
     final GapMeter gapMeter;
     final LatencyRecorder latencies;
 
@@ -138,20 +136,12 @@ final class SimulatedTraffic {
             for (int position = lengths.getOrDefault(room.getId(), 0); position < room.getLength(); position++) {
                 LiveEvent event = liveEvents.get(room.getEvent(position).getId());
                 if (event != null) {
-                    long storedMillis = simulation.getNowMillis();
-                    room.gapHold.runWhenVisible(
-                            position,
-                            () -> lastReleaseMillis = simulation.getNowMillis() > storedMillis
-                                    ? simulation.getNowMillis()
-                                    : lastReleaseMillis);
-                    room.gapHold.runWhenVisible(
-                            position,
-                            () -> latencies.recordLatency(
-                                    LatencyRecorder.Metric.DELIVERY,
-                                    event.origin,
-                                    server.getIndex(),
-                                    event.sentMicros,
-                                    getNowMicros()));
+                    latencies.recordLatency(
+                            LatencyRecorder.Metric.DELIVERY,
+                            event.origin,
+                            server.getIndex(),
+                            event.sentMicros,
+                            getNowMicros());
                 }
             }
             lengths.put(room.getId(), room.getLength());
