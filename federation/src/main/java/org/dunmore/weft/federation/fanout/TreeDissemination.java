@@ -110,6 +110,11 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
+    public int getRankInSite(Peer peer) {
+        return selector.getRankInSite(peer);
+    }
+
+    @Override
     public boolean comparesLinks() {
         int siteCount = selector.getRemoteSites().size();
         return getSiteRank() == 0 && siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered;

@@ -40,7 +40,7 @@ public final class FetchScheduler {
     }
 
     /** A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}. */
-    public record Candidate(FetchSource source, Relation relation, long missingSinceMillis) {}
+    public record Candidate(FetchSource source, Relation relation, int siteRank, long missingSinceMillis) {}
 
     /**
      * The state of the room.
@@ -93,6 +93,7 @@ public final class FetchScheduler {
     public void startTrials(List<Candidate> candidates, RoomState room, long now) {
         candidates.sort(Comparator.comparingInt((Candidate candidate) -> candidate.source.getLossCount())
                 .thenComparing(Candidate::relation)
+                .thenComparingInt(Candidate::siteRank)
                 .thenComparingInt(candidate -> candidate.source.getPeer().getDistanceClass()));
         for (Candidate candidate : candidates) {
             FetchSource source = candidate.source;

@@ -19,6 +19,9 @@ public interface Dissemination {
     /** Returns how many reachable members of this server's site rank above it. */
     int getSiteRank();
 
+    /** Returns how many members of its own site rank above {@code peer}, or 0 if it is not at another site. */
+    int getRankInSite(Peer peer);
+
     /** Returns whether this server tries the links to several sites for one gap, on behalf of its own site. */
     boolean comparesLinks();
 

@@ -39,6 +39,9 @@ final class LinkAdvertiser {
     private int announcedLength;
 
     private int announcedGrowth;
+    /** The log's length at the last announcement on a lazy or eager link. Only those state a large gap's size. */
+    private int linkedLength;
+
     private boolean announcedAllTips;
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
@@ -110,11 +113,11 @@ final class LinkAdvertiser {
     private long announceTips(Connection current, long now) {
         Room room = replica.getRoom();
         boolean changed = announcedLength != room.getLength();
-        if ((!changed && announcedAllTips) || !replica.isMember(peer.getName())) {
+        boolean largeGrowth = link.getMode() != LinkMode.NONE && GapSize.isLarge(room, linkedLength);
+        if ((!changed && announcedAllTips && !largeGrowth) || !replica.isMember(peer.getName())) {
             return Scheduler.NEVER;
         }
-        int growth = room.getLength() - announcedLength;
-        boolean largeGrowth = link.getMode() != LinkMode.NONE && GapSize.isLarge(room, announcedLength);
+        int growth = room.getLength() - linkedLength;
         long interval = replica.getDissemination().getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
         if (largeGrowth && growth >= 2 * announcedGrowth && peer.isShared() && !link.isSending()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
@@ -160,6 +163,7 @@ final class LinkAdvertiser {
                         maxDelayMillis);
         announcedGrowth = growth;
         announcedLength = room.getLength();
+        linkedLength = link.getMode() == LinkMode.NONE ? linkedLength : announcedLength;
         lastAnnounceMillis = now;
     }
 

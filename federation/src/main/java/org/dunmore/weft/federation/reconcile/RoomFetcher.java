@@ -57,10 +57,17 @@ final class RoomFetcher {
                 checkOwnStream(link, missingSinceMillis, now);
             } else if (!subscription.isFetching()) {
                 if ((gapReported || subscription.source.hasTarget())
-                        && link.getPeer().isShared()) {
+                        && link.getPeer().isShared()
+                        && (getRelation(link) != Relation.CONNECTED
+                                || now - Math.max(missingSinceMillis, scheduler.getLastGapPackMillis())
+                                        > 2 * link.getPeer().getPeriodMillis())) {
                     requireNonNull(connection).measureQueueDelay();
                 }
-                candidates.add(new Candidate(subscription.source, getRelation(link), missingSinceMillis));
+                candidates.add(new Candidate(
+                        subscription.source,
+                        getRelation(link),
+                        tree.getRankInSite(link.getPeer()),
+                        missingSinceMillis));
             }
         }
         if (!candidates.isEmpty()) {
