@@ -2,6 +2,7 @@ package org.dunmore.weft.federation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongToIntFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -165,8 +166,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     /** Starts to index, serve and fetch attachments. Call it once, before the first poll. */
-    public MediaService startMedia(MediaFiles files, Function<Room, RoomView> views) {
-        media = new MediaService(context, peers, replicator, files, views);
+    public MediaService startMedia(MediaFiles files, Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
+        media = new MediaService(context, peers, replicator, files, views, packetRoundTrips);
         return media;
     }
 

@@ -184,7 +184,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 setup.time(),
                 committer);
         ClientApi clientApi = new ClientApi(context);
-        mediaApi = new MediaApi(context, node, clientApi::getView, newDriver::requestPoll);
+        mediaApi = new MediaApi(context, node, clientApi::getView, newDriver);
         mediaApi.addRoutes(clientApi.getSessionRouter());
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(

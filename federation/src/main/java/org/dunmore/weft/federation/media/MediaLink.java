@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.LongToIntFunction;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -23,12 +24,14 @@ final class MediaLink {
 
     private final Scheduler scheduler;
     private final Connection connection;
+    private final LongToIntFunction packetRoundTrips;
     private final TransferWindow window = new TransferWindow();
     private final LinkedHashMap<Integer, PendingRequest> pendingById = new LinkedHashMap<>();
     private int lastRequestId;
     private int reservedBytes;
 
-    MediaLink(Scheduler scheduler, Connection connection) {
+    MediaLink(Scheduler scheduler, Connection connection, LongToIntFunction packetRoundTrips) {
+this.packetRoundTrips = packetRoundTrips;
         this.scheduler = scheduler;
         this.connection = connection;
     }
@@ -68,7 +71,7 @@ final class MediaLink {
         return sendRequest(id -> new RangeRequest(id, reference, offset, length))
                 .thenApply(reply -> {
                     if (reply.bytes().length >= TransferWindow.MIN_BYTES) {
-                        window.recordReply(sentMillis, scheduler.getNow());
+                        window.recordReply(sentMillis, scheduler.getNow(), packetRoundTrips.applyAsInt(connection.getId()));
                     }
                     return reply;
                 });

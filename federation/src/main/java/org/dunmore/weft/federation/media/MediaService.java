@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.LongToIntFunction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -39,12 +40,13 @@ public final class MediaService {
     private final Map<Connection, MediaResponder> responders = new HashMap<>();
     private final Map<Peer, RepetitionBudget> budgets = new HashMap<>();
 
+    /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
     public MediaService(
             NodeContext node,
             PeerManager peers,
             Replicator replicator,
             MediaFiles files,
-            Function<Room, RoomView> views) {
+            Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
         index = new CitationIndex(node.store(), node.rooms());
         context = new MediaContext(
                 node,
@@ -52,7 +54,7 @@ public final class MediaService {
                 replicator,
                 files,
                 new MediaRights(node, index, views),
-                new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis));
+                new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis, packetRoundTrips));
         fetcher = new MediaFetcher(context);
         forwardVerifier = new ForwardVerifier(node.scheduler(), context.rights());
         node.rooms().setMediaUriListener(this::addCitations);

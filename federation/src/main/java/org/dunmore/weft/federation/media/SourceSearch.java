@@ -118,6 +118,8 @@ final class SourceSearch {
                 continue;
             }
             if (!(delegated && source.role() == Role.UNCONNECTED) && tryAcquireLink(source.peer())) {
+                // A long search must not look like a stall to the servers that wait for this one.
+                context.transfers().recordProgress();
                 attempt.urgent = source.role().fetches && !(delegated && source.role() == Role.DELEGATE);
                 attempt.hopLimit =
                         attempt.urgent && !requesterNames.contains(source.peer().getName()) ? hopLimit : 0;

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.LongToIntFunction;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ final class TransferScheduler {
     private final Scheduler scheduler;
     private final MediaFiles files;
     private final LongSupplier lastBulkMillis;
+    private final LongToIntFunction packetRoundTrips;
     private final Map<Connection, MediaLink> links = new LinkedHashMap<>();
     private final Map<MediaId, Transfer> transfers = new LinkedHashMap<>();
     private final Alarm requestAlarm;
@@ -38,7 +40,8 @@ final class TransferScheduler {
     private long lastSharedRequestMillis = Scheduler.DISTANT_PAST;
     private long progress;
 
-    TransferScheduler(Scheduler scheduler, MediaFiles files, LongSupplier lastBulkMillis) {
+    TransferScheduler(Scheduler scheduler, MediaFiles files, LongSupplier lastBulkMillis, LongToIntFunction packetRoundTrips) {
+this.packetRoundTrips = packetRoundTrips;
         this.scheduler = scheduler;
         this.files = files;
         this.lastBulkMillis = lastBulkMillis;
@@ -46,10 +49,10 @@ final class TransferScheduler {
     }
 
     MediaLink getLink(Connection connection) {
-        return links.computeIfAbsent(connection, _ -> new MediaLink(scheduler, connection));
+        return links.computeIfAbsent(connection, _ -> new MediaLink(scheduler, connection, packetRoundTrips));
     }
 
-    /** Returns a number that grows while this server, or one that fetches for it, receives files. */
+    /** Returns a number that grows while this server, or one that fetches for it, tries sources or receives files. */
     long getProgress() {
         return progress;
     }

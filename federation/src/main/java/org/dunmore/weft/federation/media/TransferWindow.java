@@ -10,13 +10,14 @@ final class TransferWindow {
     static final int MIN_BYTES = 2 << 10;
 
     private static final int INITIAL_BYTES = 16 << 10;
-    private static final int MAX_BYTES = 1 << 20;
+    private static final int MAX_BYTES = 2 << 20;
     private static final int TARGET_DELAY_MILLIS = 80;
 
     private int windowBytes = INITIAL_BYTES;
     private int slowStartLimitBytes = MAX_BYTES;
     private long baseRoundTripMillis = Scheduler.NEVER;
     private long roundStartMillis = Scheduler.DISTANT_PAST;
+    private long minRoundTripInRoundMillis = Scheduler.NEVER;
     private boolean filledInRound;
 
     int getBytes() {
@@ -28,24 +29,36 @@ final class TransferWindow {
         filledInRound = true;
     }
 
-    /** Records a reply. The window changes once in a round trip, by the first request that followed the last change. */
-    void recordReply(long requestMillis, long now) {
-        long roundTripMillis = now - requestMillis;
+    /**
+     * Records a reply. A round ends with the reply to its first request. Only a delay of all its replies shows a queue: a
+     * lost packet delays those behind it, but not all.
+     *
+     * @param packetRoundTripMillis TCP's estimate, or -1. Unlike the reply's round trip, it excludes the wait in the
+     *     sender's socket while TCP has yet to find the link's rate.
+     */
+    void recordReply(long requestMillis, long now, int packetRoundTripMillis) {
+        long roundTripMillis = packetRoundTripMillis < 0 ? now - requestMillis : packetRoundTripMillis;
         baseRoundTripMillis = Math.min(baseRoundTripMillis, roundTripMillis);
+        minRoundTripInRoundMillis = Math.min(minRoundTripInRoundMillis, roundTripMillis);
         if (requestMillis < roundStartMillis) {
             return;
         }
-        long delayMillis = roundTripMillis - baseRoundTripMillis;
+        long targetMillis = baseRoundTripMillis + TARGET_DELAY_MILLIS;
         long newBytes = windowBytes;
-        if (delayMillis > TARGET_DELAY_MILLIS) {
-            // The window at which this transfer alone would leave no queue.
-            newBytes = Math.max(windowBytes / 2, windowBytes * baseRoundTripMillis / roundTripMillis);
+        if (minRoundTripInRoundMillis > targetMillis) {
+            // The window at which this transfer alone would leave half of the target delay.
+            newBytes = Math.max(windowBytes / 2, windowBytes * (targetMillis - TARGET_DELAY_MILLIS / 2) / minRoundTripInRoundMillis);
             slowStartLimitBytes = (int) newBytes;
-        } else if (filledInRound && delayMillis < TARGET_DELAY_MILLIS / 2) {
-            newBytes += windowBytes < slowStartLimitBytes ? windowBytes : Math.max(MIN_BYTES, windowBytes / 8);
+        } else if (now - requestMillis > 3 * targetMillis) {
+            // Requests that wait at the sender would go on using the link after a heal has begun.
+            newBytes -= windowBytes / 4;
+        } else if (filledInRound && now - requestMillis < 2 * targetMillis) {
+            boolean doubles = windowBytes < slowStartLimitBytes && roundTripMillis <= targetMillis;
+            newBytes += doubles ? windowBytes : Math.max(MIN_BYTES, windowBytes / 8);
         }
         windowBytes = Math.clamp(newBytes, MIN_BYTES, MAX_BYTES);
         roundStartMillis = now;
+        minRoundTripInRoundMillis = Scheduler.NEVER;
         filledInRound = false;
     }
 }

@@ -29,7 +29,7 @@ public sealed interface MediaMessage {
     /**
      * The answer to a request.
      *
-     * @param progress with {@link Status#PENDING}, a number that changes while the sender receives files
+     * @param progress with {@link Status#PENDING}, a number that changes while the sender tries sources or receives files
      * @param bytes with {@link Status#AVAILABLE}, the manifest or the range
      */
     record Reply(int requestId, Status status, long progress, byte[] bytes) implements MediaMessage {

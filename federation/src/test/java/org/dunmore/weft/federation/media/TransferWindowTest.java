@@ -22,12 +22,21 @@ class TransferWindowTest {
         assertThat(window.getBytes()).isGreaterThan(capacityBytes * 9 / 10);
     }
 
+    @Test
+    void waitInTheSendersSocketIsNotAQueueOfTheLink() {
+        int initialBytes = window.getBytes();
+        window.recordReply(0, 600, ROUND_TRIP_MILLIS);
+        window.markFilled();
+        window.recordReply(600, 1600, ROUND_TRIP_MILLIS);
+        assertThat(window.getBytes()).isEqualTo(2 * initialBytes);
+    }
+
     private void runRounds(int roundCount, int bytesPerMillisecond, int otherQueueMillis) {
         for (int index = 0; index < roundCount; index++) {
             long requestMillis = now;
             now += Math.max(ROUND_TRIP_MILLIS, window.getBytes() / bytesPerMillisecond) + otherQueueMillis;
             window.markFilled();
-            window.recordReply(requestMillis, now);
+            window.recordReply(requestMillis, now, -1);
         }
     }
 }

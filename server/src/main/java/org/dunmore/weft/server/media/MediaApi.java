@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import org.dunmore.weft.server.transport.ProtocolDriver;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -39,12 +40,11 @@ public final class MediaApi implements AutoCloseable {
     private final Uploads uploads;
     private final Thumbnails thumbnails;
 
-    /** {@code pollRequester} makes the driver poll {@code node}. */
-    public MediaApi(ServerContext context, Node node, Function<Room, RoomView> views, Runnable pollRequester) {
+    public MediaApi(ServerContext context, Node node, Function<Room, RoomView> views, ProtocolDriver driver) {
         this.context = context;
         Executor completionExecutor = completion -> context.eventLoop().execute(() -> {
             completion.run();
-            pollRequester.run();
+            driver.requestPoll();
         });
         MediaWorker fileWorker = new MediaWorker("weft-media", completionExecutor);
         MediaWorker uploadWorker = new MediaWorker("weft-upload", completionExecutor);
@@ -53,7 +53,7 @@ public final class MediaApi implements AutoCloseable {
         MediaDirectory directory = new MediaDirectory(context.config().dataDirectory());
         UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
         store = new MediaStore(directory, context.config().media(), ledger, fileWorker);
-        service = node.startMedia(store, views);
+        service = node.startMedia(store, views, driver::measureRoundTripMillis);
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         thumbnails = new Thumbnails(store, thumbnailWorker);
         new UploadExpiry(context, ledger, store, service).scheduleSweep();

@@ -36,6 +36,11 @@ public record MediaDirectory(Path dataDirectory) {
         return dataDirectory.resolve("media/cache");
     }
 
+    /** Returns the directory of uploads that failed their hash check. They may be the only copy, so they are never evicted. */
+    Path getDamaged() {
+        return dataDirectory.resolve("media/damaged");
+    }
+
     /** Returns the directory of unfinished uploads. */
     Path getIncoming() {
         return dataDirectory.resolve("media/incoming");

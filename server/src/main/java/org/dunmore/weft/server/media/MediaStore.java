@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import java.util.List;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.io.IOException;
@@ -98,6 +99,7 @@ final class MediaStore implements MediaFiles {
 
     @Override
     public CompletableFuture<Integer> openPartialFile(MediaId id, MediaManifest manifest) {
+        boolean isUpload = findUploader(id) != null;
         return worker.submitTask(() -> {
             MediaCache cache = getCache();
             cache.pinEntry(id + PARTIAL_SUFFIX);
@@ -107,7 +109,7 @@ final class MediaStore implements MediaFiles {
             try (MediaFile file = MediaFile.openForWriting(cache.accessEntry(id + PARTIAL_SUFFIX))) {
                 int validLength = file.findValidLength(manifest);
                 file.truncateFile(validLength);
-                completeIfWhole(id, manifest, file);
+                completeIfWhole(id, manifest, file, isUpload);
                 return validLength;
             }
         });
@@ -115,6 +117,7 @@ final class MediaStore implements MediaFiles {
 
     @Override
     public CompletableFuture<?> appendRange(MediaId id, MediaManifest manifest, int offset, byte[] bytes) {
+        boolean isUpload = findUploader(id) != null;
         return worker.submitAction(() -> {
             if (!directory.hasFreeSpace(bytes.length)) {
                 throw createDiskFullError();
@@ -126,7 +129,7 @@ final class MediaStore implements MediaFiles {
                     file.truncateFile(offset - offset % MediaManifest.BLOCK_BYTES);
                     throw new MalformedDataException("a received block does not match its hash");
                 }
-                completeIfWhole(id, manifest, file);
+                completeIfWhole(id, manifest, file, isUpload);
             }
         });
     }
@@ -140,8 +143,10 @@ final class MediaStore implements MediaFiles {
     public CompletableFuture<?> deleteFile(MediaId id) {
         ledger.removeEntry(id);
         return worker.submitAction(() -> {
-            if (Files.deleteIfExists(directory.getUploads().resolve(id.text()))) {
-                DurableFiles.syncPath(directory.getUploads());
+            for (Path parent : List.of(directory.getUploads(), directory.getDamaged())) {
+            if (Files.deleteIfExists(parent.resolve(id.text()))) {
+                DurableFiles.syncPath(parent);
+            }
             }
             MediaCache cache = getCache();
             cache.deleteEntry(id.text());
@@ -208,22 +213,29 @@ final class MediaStore implements MediaFiles {
         return path;
     }
 
-    private void completeIfWhole(MediaId id, MediaManifest manifest, MediaFile file) throws IOException {
+    private void completeIfWhole(MediaId id, MediaManifest manifest, MediaFile file, boolean isUpload) throws IOException {
         if (file.getLength() == manifest.length()) {
             MediaCache cache = getCache();
+            if (isUpload) {
+                DataDirectories.createPrivateDirectory(directory.getUploads());
+                file.completeFile(manifest, directory.getUploads().resolve(id.text()));
+                Files.deleteIfExists(directory.getDamaged().resolve(id.text()));
+            } else {
             file.completeFile(manifest, cache.accessEntry(id.text()));
-            cache.deleteEntry(id + PARTIAL_SUFFIX);
             cache.recordEntry(id.text(), manifest.length());
+            }
+            cache.deleteEntry(id + PARTIAL_SUFFIX);
         }
     }
 
-    /** Turns the file into a partial one, so that the next request fetches the rest from a peer. */
+    /** Makes the next request fetch the file from a peer. */
     private void discardDamagedFile(MediaId id, Path path) throws IOException {
         LOG.error("{} does not match its media ID; it will be fetched from another server that has it", path);
-        MediaCache cache = getCache();
-        cache.recordEntry(id + PARTIAL_SUFFIX, Files.size(path));
-        Files.move(path, cache.accessEntry(id + PARTIAL_SUFFIX), StandardCopyOption.REPLACE_EXISTING);
-        cache.deleteEntry(id.text());
+        if (path.startsWith(directory.getUploads())) {
+            DataDirectories.createPrivateDirectory(directory.getDamaged());
+            Files.move(path, directory.getDamaged().resolve(id.text()), StandardCopyOption.REPLACE_EXISTING);
+        }
+        getCache().deleteEntry(id.text());
     }
 
     private static String getThumbnailName(MediaId id, ThumbnailSize size) {

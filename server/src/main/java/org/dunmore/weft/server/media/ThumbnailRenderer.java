@@ -51,7 +51,7 @@ final class ThumbnailRenderer {
                 requireDecodableSize(reader.getWidth(0), reader.getHeight(0), header, input.length());
                 thumbnail = decodeImage(reader, header.orientation(), size);
             } catch (IOException | RuntimeException e) {
-                input.checkDeadline();
+                input.checkLimits();
                 throw e instanceof MatrixException refusal
                         ? refusal
                         : new MatrixException(400, "M_UNKNOWN", "the file is not a valid " + format + " image");
@@ -146,7 +146,13 @@ final class ThumbnailRenderer {
     private static final class TimedInput extends FileImageInputStream {
         private static final int MAX_READ_BYTES = 256;
 
+        /** A file may take this many reads, and one more for each {@link #BYTES_PER_READ}. The PNG decoder retains each chunk. */
+        private static final int FREE_READ_COUNT = 50_000;
+
+        private static final int BYTES_PER_READ = 64;
+
         private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        private long readCount;
 
         TimedInput(Path path) throws IOException {
             super(path.toFile());
@@ -154,17 +160,20 @@ final class ThumbnailRenderer {
 
         @Override
         public int read() throws IOException {
-            checkDeadline();
+            checkLimits();
             return super.read();
         }
 
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {
-            checkDeadline();
+            checkLimits();
             return super.read(buffer, offset, Math.min(length, MAX_READ_BYTES));
         }
 
-        void checkDeadline() {
+        void checkLimits() {
+            if (++readCount > FREE_READ_COUNT + streamPos / BYTES_PER_READ) {
+                throw MatrixException.createTooLargeError("the image has too many small segments");
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw MatrixException.createTooLargeError(
                         "decoding the image takes over " + TIMEOUT.toSeconds() + " s");

@@ -81,6 +81,12 @@ public final class ProtocolDriver {
         deliverInput(() -> protocol.setStorageAvailable(available));
     }
 
+    /** Returns the smoothed round trip of a connection's packets, or -1 if it has no socket. */
+    public int measureRoundTripMillis(long connectionId) {
+        PeerConnection connection = connections.get(connectionId);
+        return connection == null ? -1 : connection.measureRoundTripMillis();
+    }
+
     public TransportCounters getCounters() {
         return counters;
     }

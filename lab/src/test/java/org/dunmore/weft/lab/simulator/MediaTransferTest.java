@@ -1,0 +1,197 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.ArrayList;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.federation.media.MediaService;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.core.graph.Room;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import java.util.function.UnaryOperator;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.dunmore.weft.federation.wire.MediaMessage.Reply;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files between two unlabeled sites with a satellite link. Server 0, in the west, uploads. Times are simulated. */
+class MediaTransferTest {
+    private static final int FILE_BYTES = 3_000_000;
+
+    private final Map<SimulatedServer, MemoryMediaFiles> files = new HashMap<>();
+    private final Map<SimulatedServer, MediaService> services = new HashMap<>();
+    private Simulation simulation;
+    private Fixture fixture;
+    private List<SimulatedServer> west;
+    private List<SimulatedServer> east;
+    private long eastboundFileBytes;
+
+    @Test
+    void fileCrossesOnceForASiteAndResumesAfterCuts() {
+        createSites(6, 2_000_000);
+        startServers();
+        MediaId id = shareFile(FILE_BYTES);
+        east.forEach(server -> requestFile(server, id));
+        simulation.runUntil(() -> eastboundFileBytes > FILE_BYTES / 2, 30_000, () -> "half of the file has not crossed");
+        fixture.getNetwork().cutGroups(west, east);
+        simulation.runFor(200_000);
+        fixture.getNetwork().healNetwork();
+        awaitFile(east, id, 60_000);
+        // The cut loses the window in flight. A restart of the transfer would add half of the file.
+        assertThat(eastboundFileBytes).isLessThan(FILE_BYTES * 5L / 4);
+    }
+
+    @Test
+    void pendingFilesWaitForAHeal() {
+        createSites(3, 1_000_000);
+        startServers();
+        List<MediaId> ids = Stream.generate(() -> shareFile(50_000_000)).limit(10).toList();
+        fixture.getNetwork().cutGroups(west, east);
+        EventId lastEventId = fixture.sendMessages(0, 15_000);
+        ids.forEach(id -> east.forEach(server -> requestFile(server, id)));
+        simulation.runFor(90_000);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(east.getFirst().getIndex(), lastEventId);
+        assertThat(eastboundFileBytes).isLessThan(50_000);
+        simulation.runFor(60_000);
+        assertThat(eastboundFileBytes).isGreaterThan(4_000_000);
+    }
+
+    @Test
+    void anyMemberSuppliesAFileWhoseOriginIsOffline() {
+        createSites(6, 10_000_000);
+        startServers();
+        MediaId id = shareFile(FILE_BYTES);
+        requestFile(west.getLast(), id);
+        awaitFile(List.of(west.getLast()), id, 5000);
+        west.getFirst().kill();
+        east.forEach(server -> requestFile(server, id));
+        awaitFile(east, id, 20_000L * west.size());
+        assertThat(eastboundFileBytes).isLessThan(FILE_BYTES * 11L / 10);
+    }
+
+    @Test
+    void fileTakesTheOnlyPathBetweenTwoSites() {
+        createSites(3, 10_000_000);
+        startServers();
+        fixture.getNetwork().cutGroups(west, east);
+        fixture.getNetwork().healNetwork(List.of(west.getLast()), List.of(east.getLast()));
+        simulation.runFor(60_000);
+        MediaId id = shareFile(FILE_BYTES);
+        east.forEach(server -> requestFile(server, id));
+        awaitFile(east, id, 120_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatOnlyClaimsToFetchIsBypassed(boolean claimsProgress) {
+        createSites(3, 10_000_000);
+        List<SimulatedServer> withholders = new ArrayList<>();
+        east.forEach(server -> rewriteMessages(server, message ->
+                withholders.contains(server) && message instanceof Message.Media(Reply reply)
+                        ? new Message.Media(new Reply(reply.requestId(), MediaMessage.Status.PENDING, claimsProgress ? simulation.getNowMillis() : 0, new byte[0]))
+                        : message));
+        startServers();
+        for (SimulatedServer reader : east.subList(0, 2)) {
+            withholders.clear();
+            east.stream().filter(server -> !server.equals(reader)).forEach(withholders::add);
+            MediaId id = shareFile(100_000);
+            requestFile(reader, id);
+            awaitFile(List.of(reader), id, claimsProgress ? 1_860_000 : 60_000);
+        }
+    }
+
+    @Test
+    void bannedServerGetsNoPartOfAFile() {
+        createSites(1, 10_000_000);
+        List<Message> injectedMessages = new ArrayList<>();
+        rewriteMessages(east.getFirst(), message -> injectedMessages.isEmpty() ? message : injectedMessages.removeFirst());
+        startServers();
+        MediaId id = shareFile(FILE_BYTES);
+        Room room = fixture.getRoom(0);
+        MediaMessage.Reference reference = new MediaMessage.Reference(room.getId(), room.getEvent(room.getLength() - 1).getId(), id);
+        List<Message> requests = List.of(new Message.Media(new MediaMessage.ManifestRequest(1, reference, 8)), new Message.Media(new MediaMessage.RangeRequest(2, reference, 0, 100)));
+        List<MediaMessage.Status> statuses = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Media(Reply reply)) {
+                statuses.add(reply.status());
+            }
+        });
+        for (MediaMessage.Status expected : List.of(MediaMessage.Status.AVAILABLE, MediaMessage.Status.UNAVAILABLE)) {
+            statuses.clear();
+            injectedMessages.addAll(requests);
+            simulation.runUntil(() -> statuses.size() == requests.size(), 120_000, () -> "replies: " + statuses);
+            assertThat(statuses).containsOnly(expected);
+            fixture.setMembership(0, 1, "ban");
+        }
+    }
+
+    private void createSites(int siteSize, int bitsPerSecond) {
+        simulation = new Simulation(1, 2 * siteSize);
+        west = simulation.getServers().subList(0, siteSize);
+        east = simulation.getServers().subList(siteSize, 2 * siteSize);
+        simulation.getNetwork().addLink(west, east, bitsPerSecond, 600, 0);
+        simulation.addFrameListener((source, target, frame) -> {
+            if (west.contains(source) && east.contains(target) && MessageCodec.decode(frame) instanceof Message.Media(Reply reply)) {
+                eastboundFileBytes += reply.bytes().length;
+            }
+        });
+    }
+
+    private void startServers() {
+        fixture = Fixture.createFixture(simulation, simulation.getServers().size());
+        for (SimulatedServer server : simulation.getServers()) {
+            files.put(server, new MemoryMediaFiles(simulation, server));
+            services.put(server, server.getNode().startMedia(files.get(server), server.getProcess()::getView, _ -> -1));
+        }
+        simulation.runFor(30_000);
+    }
+
+    private static void rewriteMessages(SimulatedServer server, UnaryOperator<Message> rewriter) {
+        server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
+            @Override
+            public long poll() {
+                return delegate.poll();
+            }
+
+            @Override
+            public List<Effect> drainEffects() {
+                return delegate.drainEffects().stream()
+                        .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
+                                ? new Effect.Send(connectionId, MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))))
+                                : effect)
+                        .toList();
+            }
+        });
+    }
+
+    private MediaId shareFile(int length) {
+        SimulatedUser user = fixture.getUser(0);
+        MediaId id = files.get(user.server()).addUpload(user.id(), length);
+        String content = "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + user.server().getName() + "/" + id + "\"}";
+        EventId eventId = simulation.awaitResult(user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+        simulation.getServers().forEach(server -> fixture.awaitEvent(server.getIndex(), eventId));
+        return id;
+    }
+
+    private void requestFile(SimulatedServer server, MediaId id) {
+        server.getProcess().runTask(() -> {
+            var _ = services.get(server).openFile(id, fixture.getUser(server.getIndex()).id(), 0);
+        });
+    }
+
+    private void awaitFile(List<SimulatedServer> servers, MediaId id, long timeoutMillis) {
+        simulation.runUntil(
+                () -> servers.stream().allMatch(server -> files.get(server).hasFile(id)),
+                timeoutMillis,
+                () -> "stored lengths: " + servers.stream().map(server -> files.get(server).getStoredLength(id)).toList());
+    }
+}

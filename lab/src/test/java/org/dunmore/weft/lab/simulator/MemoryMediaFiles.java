@@ -1,0 +1,91 @@
+package org.dunmore.weft.lab.simulator;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import java.util.Map;
+import org.dunmore.weft.federation.media.MediaFiles;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.media.MediaManifest;
+import java.util.Optional;
+import org.dunmore.weft.core.crypto.Sha256;
+/** The files of a simulated server. All consist of zeros, so only their lengths are kept. */
+final class MemoryMediaFiles implements MediaFiles {
+    private final Simulation simulation;
+    private final SimulatedServer server;
+    private final Map<MediaId, MediaManifest> manifests = new HashMap<>();
+    private final Map<MediaId, Integer> storedLengths = new HashMap<>();
+    private final Map<MediaId, String> uploaders = new HashMap<>();
+
+    MemoryMediaFiles(Simulation simulation, SimulatedServer server) {
+        this.simulation = simulation;
+        this.server = server;
+    }
+
+    MediaId addUpload(String userId, int length) {
+        byte[] salt = new byte[MediaManifest.SALT_BYTES];
+        simulation.getRandom().nextBytes(salt);
+        MediaManifest manifest = new MediaManifest(salt, "", "", length, new byte[Math.ceilDiv(length, MediaManifest.BLOCK_BYTES) * Sha256.BYTES]);
+        MediaId id = manifest.computeId();
+        manifests.put(id, manifest);
+        storedLengths.put(id, length);
+        uploaders.put(id, userId);
+        return id;
+    }
+
+    int getStoredLength(MediaId id) {
+        return storedLengths.getOrDefault(id, 0);
+    }
+
+    boolean hasFile(MediaId id) {
+        return manifests.containsKey(id) && getStoredLength(id) == manifests.get(id).length();
+    }
+
+    @Override
+    public String findUploader(MediaId id) {
+        return uploaders.get(id);
+    }
+
+    @Override
+    public long getMaxFetchedBytes() {
+        return MediaManifest.MAX_LENGTH;
+    }
+
+    @Override
+    public CompletableFuture<Optional<MediaManifest>> findManifest(MediaId id) {
+        return completeLater(hasFile(id) ? Optional.of(manifests.get(id)) : Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRange(MediaId id, int offset, int length) {
+        return completeLater(new byte[hasFile(id) ? length : 0]);
+    }
+
+    @Override
+    public CompletableFuture<Integer> openPartialFile(MediaId id, MediaManifest manifest) {
+        manifests.put(id, manifest);
+        return completeLater(getStoredLength(id));
+    }
+
+    @Override
+    public CompletableFuture<?> appendRange(MediaId id, MediaManifest manifest, int offset, byte[] bytes) {
+        return offset == getStoredLength(id)
+                ? completeLater(storedLengths.merge(id, bytes.length, Integer::sum))
+                : CompletableFuture.failedFuture(new MalformedDataException("offset is not the stored length"));
+    }
+
+    @Override
+    public void closePartialFile(MediaId id) {}
+
+    @Override
+    public CompletableFuture<?> deleteFile(MediaId id) {
+        return completeLater(storedLengths.remove(id));
+    }
+
+    private <T> CompletableFuture<T> completeLater(T value) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        ServerProcess process = server.getProcess();
+        simulation.scheduleAction(0, () -> process.runTask(() -> result.complete(value)));
+        return result;
+    }
+}
