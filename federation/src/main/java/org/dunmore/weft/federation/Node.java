@@ -2,7 +2,6 @@ package org.dunmore.weft.federation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongToIntFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -166,7 +166,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     /** Starts to index, serve and fetch attachments. Call it once, before the first poll. */
-    public MediaService startMedia(MediaFiles files, Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
+    public MediaService startMedia(
+            MediaFiles files, Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
         media = new MediaService(context, peers, replicator, files, views, packetRoundTrips);
         return media;
     }

@@ -2,10 +2,10 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.LongToIntFunction;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongToIntFunction;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -31,7 +31,7 @@ final class MediaLink {
     private int reservedBytes;
 
     MediaLink(Scheduler scheduler, Connection connection, LongToIntFunction packetRoundTrips) {
-this.packetRoundTrips = packetRoundTrips;
+        this.packetRoundTrips = packetRoundTrips;
         this.scheduler = scheduler;
         this.connection = connection;
     }
@@ -71,7 +71,8 @@ this.packetRoundTrips = packetRoundTrips;
         return sendRequest(id -> new RangeRequest(id, reference, offset, length))
                 .thenApply(reply -> {
                     if (reply.bytes().length >= TransferWindow.MIN_BYTES) {
-                        window.recordReply(sentMillis, scheduler.getNow(), packetRoundTrips.applyAsInt(connection.getId()));
+                        window.recordReply(
+                                sentMillis, scheduler.getNow(), packetRoundTrips.applyAsInt(connection.getId()));
                     }
                     return reply;
                 });

@@ -2,12 +2,12 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.LongToIntFunction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
@@ -46,7 +46,8 @@ public final class MediaService {
             PeerManager peers,
             Replicator replicator,
             MediaFiles files,
-            Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
+            Function<Room, RoomView> views,
+            LongToIntFunction packetRoundTrips) {
         index = new CitationIndex(node.store(), node.rooms());
         context = new MediaContext(
                 node,

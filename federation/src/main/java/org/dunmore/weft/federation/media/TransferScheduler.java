@@ -2,13 +2,13 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.LongToIntFunction;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -40,8 +40,9 @@ final class TransferScheduler {
     private long lastSharedRequestMillis = Scheduler.DISTANT_PAST;
     private long progress;
 
-    TransferScheduler(Scheduler scheduler, MediaFiles files, LongSupplier lastBulkMillis, LongToIntFunction packetRoundTrips) {
-this.packetRoundTrips = packetRoundTrips;
+    TransferScheduler(
+            Scheduler scheduler, MediaFiles files, LongSupplier lastBulkMillis, LongToIntFunction packetRoundTrips) {
+        this.packetRoundTrips = packetRoundTrips;
         this.scheduler = scheduler;
         this.files = files;
         this.lastBulkMillis = lastBulkMillis;

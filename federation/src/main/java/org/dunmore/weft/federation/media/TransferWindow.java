@@ -47,7 +47,9 @@ final class TransferWindow {
         long newBytes = windowBytes;
         if (minRoundTripInRoundMillis > targetMillis) {
             // The window at which this transfer alone would leave half of the target delay.
-            newBytes = Math.max(windowBytes / 2, windowBytes * (targetMillis - TARGET_DELAY_MILLIS / 2) / minRoundTripInRoundMillis);
+            newBytes = Math.max(
+                    windowBytes / 2,
+                    windowBytes * (targetMillis - TARGET_DELAY_MILLIS / 2) / minRoundTripInRoundMillis);
             slowStartLimitBytes = (int) newBytes;
         } else if (now - requestMillis > 3 * targetMillis) {
             // Requests that wait at the sender would go on using the link after a heal has begun.

@@ -1,24 +1,25 @@
 package org.dunmore.weft.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.dunmore.weft.federation.Effect;
-import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.federation.ForwardingProtocol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
-import org.dunmore.weft.federation.media.MediaService;
+import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
-import org.dunmore.weft.core.graph.Room;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,7 +41,8 @@ class MediaTransferTest {
         startServers();
         MediaId id = shareFile(FILE_BYTES);
         east.forEach(server -> requestFile(server, id));
-        simulation.runUntil(() -> eastboundFileBytes > FILE_BYTES / 2, 30_000, () -> "half of the file has not crossed");
+        simulation.runUntil(
+                () -> eastboundFileBytes > FILE_BYTES / 2, 30_000, () -> "half of the file has not crossed");
         fixture.getNetwork().cutGroups(west, east);
         simulation.runFor(200_000);
         fixture.getNetwork().healNetwork();
@@ -53,7 +55,8 @@ class MediaTransferTest {
     void pendingFilesWaitForAHeal() {
         createSites(3, 1_000_000);
         startServers();
-        List<MediaId> ids = Stream.generate(() -> shareFile(50_000_000)).limit(10).toList();
+        List<MediaId> ids =
+                Stream.generate(() -> shareFile(50_000_000)).limit(10).toList();
         fixture.getNetwork().cutGroups(west, east);
         EventId lastEventId = fixture.sendMessages(0, 15_000);
         ids.forEach(id -> east.forEach(server -> requestFile(server, id)));
@@ -95,9 +98,14 @@ class MediaTransferTest {
     void memberThatOnlyClaimsToFetchIsBypassed(boolean claimsProgress) {
         createSites(3, 10_000_000);
         List<SimulatedServer> withholders = new ArrayList<>();
-        east.forEach(server -> rewriteMessages(server, message ->
-                withholders.contains(server) && message instanceof Message.Media(Reply reply)
-                        ? new Message.Media(new Reply(reply.requestId(), MediaMessage.Status.PENDING, claimsProgress ? simulation.getNowMillis() : 0, new byte[0]))
+        east.forEach(server -> rewriteMessages(
+                server,
+                message -> withholders.contains(server) && message instanceof Message.Media(Reply reply)
+                        ? new Message.Media(new Reply(
+                                reply.requestId(),
+                                MediaMessage.Status.PENDING,
+                                claimsProgress ? simulation.getNowMillis() : 0,
+                                new byte[0]))
                         : message));
         startServers();
         for (SimulatedServer reader : east.subList(0, 2)) {
@@ -113,12 +121,16 @@ class MediaTransferTest {
     void bannedServerGetsNoPartOfAFile() {
         createSites(1, 10_000_000);
         List<Message> injectedMessages = new ArrayList<>();
-        rewriteMessages(east.getFirst(), message -> injectedMessages.isEmpty() ? message : injectedMessages.removeFirst());
+        rewriteMessages(
+                east.getFirst(), message -> injectedMessages.isEmpty() ? message : injectedMessages.removeFirst());
         startServers();
         MediaId id = shareFile(FILE_BYTES);
         Room room = fixture.getRoom(0);
-        MediaMessage.Reference reference = new MediaMessage.Reference(room.getId(), room.getEvent(room.getLength() - 1).getId(), id);
-        List<Message> requests = List.of(new Message.Media(new MediaMessage.ManifestRequest(1, reference, 8)), new Message.Media(new MediaMessage.RangeRequest(2, reference, 0, 100)));
+        MediaMessage.Reference reference = new MediaMessage.Reference(
+                room.getId(), room.getEvent(room.getLength() - 1).getId(), id);
+        List<Message> requests = List.of(
+                new Message.Media(new MediaMessage.ManifestRequest(1, reference, 8)),
+                new Message.Media(new MediaMessage.RangeRequest(2, reference, 0, 100)));
         List<MediaMessage.Status> statuses = new ArrayList<>();
         simulation.addFrameListener((_, _, frame) -> {
             if (MessageCodec.decode(frame) instanceof Message.Media(Reply reply)) {
@@ -140,7 +152,9 @@ class MediaTransferTest {
         east = simulation.getServers().subList(siteSize, 2 * siteSize);
         simulation.getNetwork().addLink(west, east, bitsPerSecond, 600, 0);
         simulation.addFrameListener((source, target, frame) -> {
-            if (west.contains(source) && east.contains(target) && MessageCodec.decode(frame) instanceof Message.Media(Reply reply)) {
+            if (west.contains(source)
+                    && east.contains(target)
+                    && MessageCodec.decode(frame) instanceof Message.Media(Reply reply)) {
                 eastboundFileBytes += reply.bytes().length;
             }
         });
@@ -166,7 +180,8 @@ class MediaTransferTest {
             public List<Effect> drainEffects() {
                 return delegate.drainEffects().stream()
                         .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
-                                ? new Effect.Send(connectionId, MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))))
+                                ? new Effect.Send(
+                                        connectionId, MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))))
                                 : effect)
                         .toList();
             }
@@ -176,15 +191,18 @@ class MediaTransferTest {
     private MediaId shareFile(int length) {
         SimulatedUser user = fixture.getUser(0);
         MediaId id = files.get(user.server()).addUpload(user.id(), length);
-        String content = "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + user.server().getName() + "/" + id + "\"}";
-        EventId eventId = simulation.awaitResult(user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+        String content =
+                "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + user.server().getName() + "/" + id + "\"}";
+        EventId eventId = simulation.awaitResult(
+                user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
         simulation.getServers().forEach(server -> fixture.awaitEvent(server.getIndex(), eventId));
         return id;
     }
 
     private void requestFile(SimulatedServer server, MediaId id) {
         server.getProcess().runTask(() -> {
-            var _ = services.get(server).openFile(id, fixture.getUser(server.getIndex()).id(), 0);
+            var _ = services.get(server)
+                    .openFile(id, fixture.getUser(server.getIndex()).id(), 0);
         });
     }
 
@@ -192,6 +210,9 @@ class MediaTransferTest {
         simulation.runUntil(
                 () -> servers.stream().allMatch(server -> files.get(server).hasFile(id)),
                 timeoutMillis,
-                () -> "stored lengths: " + servers.stream().map(server -> files.get(server).getStoredLength(id)).toList());
+                () -> "stored lengths: "
+                        + servers.stream()
+                                .map(server -> files.get(server).getStoredLength(id))
+                                .toList());
     }
 }

@@ -1,14 +1,15 @@
 package org.dunmore.weft.lab.simulator;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import java.util.Map;
-import org.dunmore.weft.federation.media.MediaFiles;
-import org.dunmore.weft.federation.wire.MediaId;
-import org.dunmore.weft.federation.media.MediaManifest;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.federation.media.MediaFiles;
+import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.wire.MediaId;
+
 /** The files of a simulated server. All consist of zeros, so only their lengths are kept. */
 final class MemoryMediaFiles implements MediaFiles {
     private final Simulation simulation;
@@ -25,7 +26,8 @@ final class MemoryMediaFiles implements MediaFiles {
     MediaId addUpload(String userId, int length) {
         byte[] salt = new byte[MediaManifest.SALT_BYTES];
         simulation.getRandom().nextBytes(salt);
-        MediaManifest manifest = new MediaManifest(salt, "", "", length, new byte[Math.ceilDiv(length, MediaManifest.BLOCK_BYTES) * Sha256.BYTES]);
+        MediaManifest manifest = new MediaManifest(
+                salt, "", "", length, new byte[Math.ceilDiv(length, MediaManifest.BLOCK_BYTES) * Sha256.BYTES]);
         MediaId id = manifest.computeId();
         manifests.put(id, manifest);
         storedLengths.put(id, length);
@@ -38,7 +40,8 @@ final class MemoryMediaFiles implements MediaFiles {
     }
 
     boolean hasFile(MediaId id) {
-        return manifests.containsKey(id) && getStoredLength(id) == manifests.get(id).length();
+        return manifests.containsKey(id)
+                && getStoredLength(id) == manifests.get(id).length();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.media;
 
-import org.dunmore.weft.server.transport.ProtocolDriver;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -23,6 +22,7 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
+import org.dunmore.weft.server.transport.ProtocolDriver;
 
 /** Matrix's authenticated media API (docs/media.md). Create it on the event loop, before the node's first poll. */
 public final class MediaApi implements AutoCloseable {

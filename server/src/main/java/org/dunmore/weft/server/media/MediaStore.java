@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.media;
 
-import java.util.List;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -144,9 +144,9 @@ final class MediaStore implements MediaFiles {
         ledger.removeEntry(id);
         return worker.submitAction(() -> {
             for (Path parent : List.of(directory.getUploads(), directory.getDamaged())) {
-            if (Files.deleteIfExists(parent.resolve(id.text()))) {
-                DurableFiles.syncPath(parent);
-            }
+                if (Files.deleteIfExists(parent.resolve(id.text()))) {
+                    DurableFiles.syncPath(parent);
+                }
             }
             MediaCache cache = getCache();
             cache.deleteEntry(id.text());
@@ -213,7 +213,8 @@ final class MediaStore implements MediaFiles {
         return path;
     }
 
-    private void completeIfWhole(MediaId id, MediaManifest manifest, MediaFile file, boolean isUpload) throws IOException {
+    private void completeIfWhole(MediaId id, MediaManifest manifest, MediaFile file, boolean isUpload)
+            throws IOException {
         if (file.getLength() == manifest.length()) {
             MediaCache cache = getCache();
             if (isUpload) {
@@ -221,8 +222,8 @@ final class MediaStore implements MediaFiles {
                 file.completeFile(manifest, directory.getUploads().resolve(id.text()));
                 Files.deleteIfExists(directory.getDamaged().resolve(id.text()));
             } else {
-            file.completeFile(manifest, cache.accessEntry(id.text()));
-            cache.recordEntry(id.text(), manifest.length());
+                file.completeFile(manifest, cache.accessEntry(id.text()));
+                cache.recordEntry(id.text(), manifest.length());
             }
             cache.deleteEntry(id + PARTIAL_SUFFIX);
         }

@@ -148,7 +148,7 @@ class MediaTest extends FederationFixture {
         // The origin detects its damage, and then fetches the file back.
         assertThatThrownBy(() -> downloadFile(alice, uri)).isInstanceOf(IOException.class);
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
-assertThat(listFiles("north")).containsExactly(upload);
+        assertThat(listFiles("north")).containsExactly(upload);
     }
 
     @Test

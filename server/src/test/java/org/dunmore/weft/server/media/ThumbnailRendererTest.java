@@ -71,8 +71,11 @@ class ThumbnailRendererTest {
     void imageOfManyEmptyChunksIsRefused() throws IOException {
         ByteArrayOutputStream png = new ByteArrayOutputStream();
         ImageIO.write(new BufferedImage(1, 1, BufferedImage.TYPE_BYTE_INDEXED), "png", png);
-        ByteWriter image = new ByteWriter().writeBytes(png.toByteArray(), 0, 33).writeAscii("\0\0\0\0abCd\0\0\0\0".repeat(100_000));
-        assertThatThrownBy(() -> renderImage(image.toByteArray(), ThumbnailSize.CROP_96)).hasMessageContaining("too many small segments");
+        ByteWriter image = new ByteWriter()
+                .writeBytes(png.toByteArray(), 0, 33)
+                .writeAscii("\0\0\0\0abCd\0\0\0\0".repeat(100_000));
+        assertThatThrownBy(() -> renderImage(image.toByteArray(), ThumbnailSize.CROP_96))
+                .hasMessageContaining("too many small segments");
     }
 
     @Test
