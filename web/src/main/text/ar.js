@@ -201,7 +201,7 @@ export const ARABIC = {
   missingRoomName: "أدخل اسمًا للغرفة.",
 
   allowMicrophone: "اسمح لهذه الصفحة باستخدام الميكروفون.",
-  attachFile: "إرسال صورة أو ملف",
+  attachFile: "إرفاق صورة أو ملف",
   download: "تنزيل",
   fileTooLarge: "هذا الملف كبير جدًا. الحد الأقصى {size}.",
   fileTooLargeToFetch: "هذا الملف أكبر مما يقبله خادمك.",

@@ -196,7 +196,7 @@ export const ENGLISH = {
   missingRoomName: "Give the room a name.",
 
   allowMicrophone: "Allow this page to use the microphone.",
-  attachFile: "Send a photo or a file",
+  attachFile: "Attach a photo or a file",
   download: "Download",
   fileTooLarge: "This file is too large. The limit is {size}.",
   fileTooLargeToFetch: "This file is larger than your server accepts.",

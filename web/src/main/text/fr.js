@@ -205,7 +205,7 @@ export const FRENCH = {
   missingRoomName: "Donnez un nom au salon.",
 
   allowMicrophone: "Autorisez cette page à utiliser le microphone.",
-  attachFile: "Envoyer une photo ou un fichier",
+  attachFile: "Joindre une photo ou un fichier",
   download: "Télécharger",
   fileTooLarge: "Ce fichier est trop volumineux. La limite est de {size}.",
   fileTooLargeToFetch: "Ce fichier dépasse la taille que votre serveur accepte.",

@@ -69,12 +69,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         return closed;
     }
 
-    /** Returns the protocol's ID of this connection. An inbound connection has one only after it is secured. */
     /** Returns the kernel's smoothed round trip, or -1 if the socket is closed. */
     int measureRoundTripMillis() {
         return channel.isActive() ? TcpOptions.getRoundTripMillis(channel) : -1;
     }
 
+    /** Returns the protocol's ID of this connection. An inbound connection has one only after it is secured. */
     long getId() {
         return id;
     }

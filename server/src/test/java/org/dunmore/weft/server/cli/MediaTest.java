@@ -206,7 +206,7 @@ class MediaTest extends FederationFixture {
 
     private void restartWithSettings(String serverName, String settings) throws IOException {
         federation.stopServer(serverName);
-        federation.editConfig(serverName, "[admin]", "[media]\n" + settings + "\n[admin]");
+        federation.editConfig(serverName, "[media]", "[media]\n" + settings);
         federation.startServer(serverName);
     }
 
