@@ -17,7 +17,9 @@ class SimulatedRunTest {
         assertThat(await.get("seconds").asDouble()).isGreaterThan(transferSeconds);
         assertThat(await.get("copies").asDouble()).isBetween(0.6, 1.25);
         assertThat(await.get("large_transfers").asInt()).isEqualTo(2);
-        assertThat(await.get("floor_seconds").asDouble()).isBetween(0.8 * transferSeconds, 1.5 * transferSeconds);
+        // The floor counts bodies under zstd, which are a quarter longer than in dense packs.
+        double zstdSeconds = 1.25 * transferSeconds;
+        assertThat(await.get("floor_seconds").asDouble()).isBetween(0.8 * zstdSeconds, 1.5 * zstdSeconds);
         assertThat(await.at("/links/0/bytes/0").asLong()
                         + await.at("/links/0/bytes/1").asLong())
                 .isEqualTo(await.get("bytes").asLong());

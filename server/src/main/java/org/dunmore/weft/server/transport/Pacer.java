@@ -14,8 +14,11 @@ final class Pacer {
     /** A peer with a shorter round trip is on the local network, to which the stated rates do not apply. */
     private static final int MIN_DISTANT_ROUND_TRIP_MICROS = 20_000;
 
-    private static final int PROBE_CHECKS_PER_ROUND_TRIP = 40;
-    private static final int MIN_PROBE_CHECK_MICROS = 1000;
+    private static final int CHECKS_PER_ROUND_TRIP = 40;
+    private static final int MIN_CHECK_MICROS = 1000;
+
+    /** Small frames are released together, so that they share packets. */
+    private static final int MIN_RELEASE_BYTES = 2500;
 
     private static final long RATE_UPDATE_MICROS = 100_000;
 
@@ -23,8 +26,10 @@ final class Pacer {
     private static final int RATE_SAMPLE_BYTES = 64 << 10;
     private static final long RATE_SAMPLE_MICROS = 250_000;
 
+    private record HeldWrite(int frameBytes, Runnable write) {}
+
     private final Channel channel;
-    private final ArrayDeque<Runnable> heldWrites = new ArrayDeque<>(0);
+    private final ArrayDeque<HeldWrite> heldWrites = new ArrayDeque<>(0);
     private final PacingPolicy policy;
     private final int roundTripMicros;
     private final double uplinkRate;
@@ -32,6 +37,7 @@ final class Pacer {
     private double restartRate = PacingPolicy.UNLIMITED;
     private double appliedRate = PacingPolicy.UNLIMITED;
     private boolean updateScheduled;
+    private boolean releaseScheduled;
     private long sampleBytes;
     private long sampleStartMicros = getNowMicros();
 
@@ -59,17 +65,18 @@ final class Pacer {
         }
     }
 
-    /** Runs {@code write}, which queues a frame on the channel, now or after the running probe. */
+    /** Runs {@code write}, which queues a frame on the channel, as soon as the policy admits it. */
     void scheduleWrite(int frameBytes, Runnable write) {
-        if (policy.isProbing()) {
-            heldWrites.add(write);
+        if (policy.limitsWrites() || !heldWrites.isEmpty()) {
+            heldWrites.add(new HeldWrite(frameBytes, write));
+            scheduleRelease(0);
             return;
         }
         write.run();
         if (policy.recordFrame(frameBytes, getNowMicros()) && channel.isOpen()) {
             policy.startProbe(TcpInfo.read(channel), getNowMicros());
             channel.flush();
-            scheduleProbeCheck();
+            scheduleRelease(0);
         }
     }
 
@@ -83,25 +90,37 @@ final class Pacer {
         }
     }
 
-    private void scheduleProbeCheck() {
-        Sockets.scheduleWhileOpen(
-                channel,
-                Math.max(MIN_PROBE_CHECK_MICROS, roundTripMicros / PROBE_CHECKS_PER_ROUND_TRIP),
-                this::checkProbe);
+    private void scheduleRelease(long delayMicros) {
+        if (!releaseScheduled) {
+            releaseScheduled = true;
+            Sockets.scheduleWhileOpen(channel, delayMicros, this::releaseWrites);
+        }
+    }
+
+    private void releaseWrites() {
+        releaseScheduled = false;
+        if (policy.isProbing()) {
+            checkProbe();
+        }
+        while (!heldWrites.isEmpty() && channel.isOpen() && policy.admitsWrite(TcpInfo.read(channel))) {
+            for (int byteCount = 0; byteCount < MIN_RELEASE_BYTES && !heldWrites.isEmpty(); ) {
+                HeldWrite held = heldWrites.remove();
+                byteCount += held.frameBytes;
+                held.write.run();
+            }
+            channel.flush();
+        }
+        if (policy.isProbing() || !heldWrites.isEmpty()) {
+            scheduleRelease(Math.max(MIN_CHECK_MICROS, roundTripMicros / CHECKS_PER_ROUND_TRIP));
+        }
     }
 
     private void checkProbe() {
         updateRate();
-        if (policy.isProbing()) {
-            scheduleProbeCheck();
-            return;
+        if (!policy.isProbing()) {
+            LOG.debug("pacing {} at {} bytes a second", channel.remoteAddress(), policy.getRate());
+            startSample(policy.getRate());
         }
-        LOG.debug("pacing {} at {} bytes a second", channel.remoteAddress(), policy.getRate());
-        startSample(policy.getRate());
-        while (!heldWrites.isEmpty()) {
-            heldWrites.remove().run();
-        }
-        channel.flush();
     }
 
     /** A slow socket takes seconds of data at once, so its writes are too rare to time the updates. */

@@ -10,7 +10,8 @@ final class PacingPolicy {
     /** Linux starts with 10 packets, and the TLS handshake adds a few. */
     private static final int MIN_LARGE_WINDOW_PACKETS = 32;
 
-    private static final int ORDINARY_WINDOW_BYTES = 14_480;
+    private static final int PACKET_BYTES = 1448;
+    private static final int ORDINARY_WINDOW_BYTES = 10 * PACKET_BYTES;
     private static final int MIN_BURST_BYTES = 7500;
     private static final long MAX_BURST_MICROS = 20_000;
 
@@ -19,6 +20,9 @@ final class PacingPolicy {
 
     /** 100 Mbit/s. A probe cannot measure a faster link, which carries a whole initial window in 60 ms. */
     private static final double MAX_MEASURED_RATE = 12_500_000;
+
+    /** Below this rate, a few connections that are only paced overload a link, and their large windows never stop them. */
+    private static final double MAX_THIN_RATE = 100_000;
 
     private enum Phase {
         AWAITING_BURST,
@@ -56,7 +60,18 @@ final class PacingPolicy {
         return Math.min(statedRate, Math.max(measuredRate, ordinaryRate));
     }
 
-    /** Returns whether further frames must wait. */
+    /** Returns whether each write needs {@link #admitsWrite}. */
+    boolean limitsWrites() {
+        return isProbing() || measuredRate < MAX_THIN_RATE;
+    }
+
+    /** Admits nothing during the probe, and on a thin link as much as an ordinary congestion window would. */
+    boolean admitsWrite(TcpInfo info) {
+        long outstandingBytes = (long) info.unacknowledgedPacketCount() * PACKET_BYTES + info.unsentBytes();
+        double windowBytes = ORDINARY_WINDOW_BYTES / 2.0 + measuredRate * info.minRoundTripMicros() / 1e6;
+        return !limitsWrites() || (!isProbing() && outstandingBytes < Math.max(windowBytes, ORDINARY_WINDOW_BYTES));
+    }
+
     boolean isProbing() {
         return phase == Phase.PROBING;
     }

@@ -48,6 +48,17 @@ class PacingPolicyTest {
     }
 
     @Test
+    void thinLinkKeepsAnOrdinaryWindow() {
+        startProbe();
+        assertThat(policy.admitsWrite(createInfo(0, 0, 0, 0))).isFalse();
+        policy.recordInfo(createInfo(5, 1500, 40_000, 0), 975_000);
+        assertThat(policy.admitsWrite(createInfo(9, 0, 0, 0))).isTrue();
+        assertThat(policy.admitsWrite(createInfo(10, 0, 0, 0))).isFalse();
+        policy.recordInfo(createInfo(0, 0, 0, 50_000), 5_000_000);
+        assertThat(policy.admitsWrite(createInfo(500, 0, 0, 0))).isTrue();
+    }
+
+    @Test
     void probeIsSkippedOnlyIfBothEndsStateRates() {
         policy.setStatedRates(1_000_000, UNLIMITED);
         assertThat(policy.recordFrame(8000, 0)).isTrue();
