@@ -92,3 +92,25 @@ collection of about 100 ms comes every 12 to 25 s. With its backlog, that alone 
 On the slowest hosts of that run, the servers were back at their live load after about 30 s, while the runner stayed at 80 to 180% of a core for 80 s,
 with 11 GB resident. In a benchmark of its `EventTable` with 4,000,000 new events under ZGC, 57% of the CPU was the collector's. With rows in primitive
 arrays it takes 23 CPU-seconds instead of 61, and 0.5 GB instead of 1.1. The backlog was not run again for this entry.
+
+## Slack in a heal, and deferred reads
+
+Variants alternated in the same processes, three times for 2 to 2.5 s each, at 410 events a second and a load average of 35 to 60. Figures are the median
+`schedstat` time of the loop, commit and collector threads, in µs an event. The rooms are those of `live.json`, or its busy ones. The last row forces the state of a saturated catch-up.
+
+| Variant | 8 servers; delivery p99, ms | 20 servers; delivery p99, ms | One server that only receives, from one origin |
+|---|---|---|---|
+| Responses every 10 ms (**kept**) | 661; 22 | 686; 149 | 302 |
+| Every 16 ms (8 servers) or 24 ms | 628; 24 | 623; 69 | 294 |
+| and connections of the last hop are read only then | 558; 49 | 560; 74 | 269 |
+| Polls every 20 ms, sends every 100 ms, responses every 128 ms (**chosen for a heal**, with 170 ms) | | 291; 414 | 113 |
+
+Deferred reads (a714cc7, without its wiring) put those connections into a second epoll instance, so that clients and relays do not wait. I expected
+a third and got a tenth, for 200 lines. With 8 servers every connection counted as a last hop, so the delays added up. The longer response interval was dropped too:
+`heal-150` already has a delivery p99 of 46 ms. **At normal load the aim of 450 µs is missed.** On 8 servers at a load average of 60 to 95,
+9055715 took 1,026 and 916 µs, and 42af074 took 1,012 and 946. Fair scheduling and transaction tags each show as 1 to 2% of a profile.
+
+The send interval saves what a poll interval cannot: TLS records, system calls, and packs with their signatures. Starvation now has its full
+effect at a wait share of 55%, which is that of two busy servers on a core; the poll interval alone added only 18 ms there. With 8 servers on 4 cores, 1,200 events
+a second and 60,000 a side, one run without the slack and one with it gave: heal 2.1 and 1.6 s, CPU 8.3 and 6.3 s, confirm p99 139 and 122 ms.
+Delivery p99 in the 5 s after the heal rose from 90 to 280 ms.

@@ -89,3 +89,18 @@ Tried once each on the shared host, and not adopted: transparent huge pages (7% 
 **Sends.** At saturation the profile is flat: the commit thread 11%, import and packs 18%, socket calls 7%, HTTP decoding 6%, collections 6%,
 the transaction look-up 5%, signing 4% and JSON 4%. Batches shrink as the load falls, so the core is busy even at 1,000 a second. No single
 change would double the rate. About 8% of this scenario's sends are refused first, because moderators remove their senders.
+
+## Third round
+
+At 2,500 sends and 2,500 imports a second, a pinned server used 0.8 of its core on the shared host. Windows of 2.5 s had a confirm p99 of 23 to 37 ms,
+or about 100 ms with a full collection, which came every 9.5 s. I suspected two caches whose entries outlive the survivor space: the
+rows of all signed events, and every live pack. Both now drop an entry when the next one supersedes it. They were measured only together.
+
+| | Promoted in a young collection, MB | Full collections |
+|---|---|---|
+| Before | 0.6 | Every 9.5 s, because the heap is full |
+| After | 0.13 | After 19 s, by the policy of early collections |
+
+A send interval of 12 or 20 ms changed neither CPU nor latency beyond the noise. **The limits were not shown at 2,500 sends a second**: afterwards, at a load
+average of 50, confirm p99 was 43 to 60 ms. Unpinned servers did not sustain 5,000 a second; one window had a p99 of 68 s, whose cause was not traced.
+Over 80% of the work is on the event loop, so further cores add little.
