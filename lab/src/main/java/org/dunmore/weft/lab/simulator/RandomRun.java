@@ -58,6 +58,7 @@ final class RandomRun {
         RandomAttack attack = new RandomAttack(simulation);
 
         simulation.addFrameListener(peerChecker);
+        simulation.addFrameListener(resourceChecker);
         simulation.repeatAction(CHECK_INTERVAL_MILLIS, peerChecker::checkSuspensions);
         simulation.startServers();
         simulation.runFor(random.nextInt(4000));
