@@ -36,9 +36,6 @@ case ${1-} in
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
     training_directory=$(mktemp -d)
     trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT
-    # A server compiles at its start what the training compiled. Low thresholds add what runs only once for each pack.
-    options+=(-XX:Tier3InvocationThreshold=60 -XX:Tier0InvokeNotifyFreqLog=5 -XX:Tier3MinInvocationThreshold=1
-      -XX:Tier3CompileThreshold=250 -XX:Tier0BackedgeNotifyFreqLog=8 -XX:Tier3BackEdgeThreshold=250)
     if ! timeout --verbose 1800 "$JAVA_HOME/bin/java" "@$WEFT_RELEASE/jvm.options" "${options[@]}" \
       "-XX:AOTCacheOutput=$cache_file.new" -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun \
       "$training_directory" >"$training_directory/log" 2>&1; then
