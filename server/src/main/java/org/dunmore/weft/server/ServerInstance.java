@@ -150,7 +150,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom());
-        node.setWorkerCount(() -> WorkerPool.THREAD_COUNT);
+        node.setWorkerCount(() -> pollInterval.isStarved() ? 0 : WorkerPool.THREAD_COUNT);
         if (database.wasCopied()) {
             node.getRecovery().suspectLoss();
         }
@@ -203,6 +203,9 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
 
     private boolean sampleCatchUp(Node node) {
         catchingUp = node.getCatchUpState() != RoomGateway.CatchUpState.NONE;
+        if (catchingUp) {
+            database.deferCompaction();
+        }
         return catchingUp;
     }
 

@@ -13,27 +13,28 @@ final class CompactionDeferral {
     /** Leaves space for a gap of about 300,000 events. */
     static final int DEFERRED_TRIGGER = 19;
 
-    /** One pack of a gap exceeds this, and a batch of live events does not. */
-    static final int MIN_BULK_BATCH_BYTES = 256 << 10;
-
     static final long DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    private volatile long endNanos;
     private int trigger = NORMAL_TRIGGER;
-    private long lastBulkNanos;
+
+    CompactionDeferral(long nowNanos) {
+        endNanos = nowNanos;
+    }
 
     int getTrigger() {
         return trigger;
     }
 
-    /** Returns whether a batch of {@code byteCount} has changed {@link #getTrigger}. */
-    boolean recordBatch(long byteCount, long nowNanos) {
+    /** Any thread may call it. */
+    void extendDeferral(long nowNanos) {
+        endNanos = nowNanos + DEFERRAL_NANOS;
+    }
+
+    /** Returns whether {@link #getTrigger} has changed. */
+    boolean updateTrigger(long nowNanos) {
         int formerTrigger = trigger;
-        if (byteCount >= MIN_BULK_BATCH_BYTES) {
-            lastBulkNanos = nowNanos;
-            trigger = DEFERRED_TRIGGER;
-        } else if (nowNanos - lastBulkNanos >= DEFERRAL_NANOS) {
-            trigger = NORMAL_TRIGGER;
-        }
+        trigger = nowNanos - endNanos < 0 ? DEFERRED_TRIGGER : NORMAL_TRIGGER;
         return trigger != formerTrigger;
     }
 }

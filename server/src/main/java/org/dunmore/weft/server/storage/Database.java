@@ -57,7 +57,7 @@ public final class Database implements AutoCloseable {
     private final EngineOptions options;
     private final RocksDB rocks;
     private final ReentrantLock purgeLock = new ReentrantLock();
-    private final CompactionDeferral compactionDeferral = new CompactionDeferral();
+    private final CompactionDeferral compactionDeferral = new CompactionDeferral(System.nanoTime());
     private @Nullable WriteBatch reusedBatch;
     private @Nullable CommitMarker marker;
     private boolean copied;
@@ -152,6 +152,11 @@ public final class Database implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Postpones compaction for {@link CompactionDeferral#DEFERRAL_NANOS}, from the next write on. Does not block. */
+    public void deferCompaction() {
+        compactionDeferral.extendDeferral(System.nanoTime());
     }
 
     /** Returns the bytes that this process may still write to the file system of the data directory. */
@@ -260,7 +265,7 @@ public final class Database implements AutoCloseable {
                     batch.put(write.key(), value);
                 }
             }
-            if (compactionDeferral.recordBatch(batch.getDataSize(), System.nanoTime())) {
+            if (compactionDeferral.updateTrigger(System.nanoTime())) {
                 rocks.setOptions(MutableColumnFamilyOptions.builder()
                         .setLevel0FileNumCompactionTrigger(compactionDeferral.getTrigger())
                         .build());

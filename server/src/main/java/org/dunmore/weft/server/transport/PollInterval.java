@@ -58,6 +58,11 @@ public final class PollInterval {
         return Math.min(MAX_SEND_MILLIS, slackMillis);
     }
 
+    /** Returns whether other processes keep the loop waiting, so that the machine has no idle core. */
+    public boolean isStarved() {
+        return meanWaitShare > MIN_WAIT_SHARE;
+    }
+
     /** Takes the shares of the last period in which the loop's thread ran, and in which it waited for a core. */
     void recordSample(double runShare, double waitShare, boolean catchingUp) {
         double utilization = Math.min(1, runShare + waitShare);
