@@ -20,7 +20,7 @@ async-profiler on one pinned server of `heal-pair` at `a1a73b5`, on a busy host.
 | Compaction, which took 360 more before the client had the gap | 50 | No |
 
 So without compaction and compilation this design needs about 1.1 s of one such core. With unlimited cores the loop and the collector
-still need 0.7 s. Both targets need a cheaper loop, or a faster core.
+still need 0.7 s there. Both targets need a cheaper loop, or a faster core.
 
 ## Workers
 
@@ -70,7 +70,13 @@ A 32-core AMD EPYC virtual machine ran all variants of a table at once on rotati
 | New, four cores (by `taskset`) | 1.15, 0.97, 0.81 | 1.9–2.3 | 211–239 |
 | The same with C2 and `-XX:-AOTReplayTraining` | 1.18, 1.23, 1.19 | 2.1–2.5 | 276–281 |
 
-FINAL
+With the final deferral and the former training, in another series at a load of 8. Every heal of `9055715` ran a compaction on the observed server, and no new one did.
+
+| `heal-pair` | Heal, s | Clients, s | CPU, s | Peak MiB in the run |
+|---|---|---|---|---|
+| `9055715`, one core | 1.34, 1.24, 1.34 | 2.0–2.1 | 1.03–1.25 | 192–194 |
+| Final, one core | 1.21, 1.19, 1.09 | 2.1–2.4 | 0.97–1.08 | 206–212 |
+| Final, four cores | 0.68, 0.81, 0.77 | 1.7 | 1.07–1.18 | 210–213 |
 
 `heal-150` cut to six pinned servers, 70 messages a second and 6 s between fill and heal:
 
@@ -80,7 +86,7 @@ FINAL
 | New | 1.77, 1.75, 1.64 | 68, 83, 91 | 0, 2, 0 | 223–238 |
 | New with a poll interval of 8 ms instead of 20 | 1.79, 1.66, 1.77 | 67, 56, 86 | 0, 1, 0 | 224–235 |
 
-The p99 is of about 200 sends. It exceeds 50 ms without any full collection, so moving caches off the heap would not meet the target, and I did not build that.
+Collections are counted from the heal step's start, up to a second before the rules are removed. The p99 is of about 200 sends. It exceeds 50 ms without any full collection, so moving caches off the heap would not meet the target, and I did not build that.
 
 `heal-150` on that machine alone, with `--fill-rate 2500 --max-wait 15`, one run each:
 
