@@ -15,7 +15,7 @@ final class LinkTiming {
     private static final long MAX_INTERVAL_MILLIS = 100_000;
     // Any one announcement reveals a gap, so last-resort links announce less often the more of them there are.
     private static final long INTERVAL_MILLIS_PER_LINK = 1000;
-    private static final long INTERVAL_MILLIS_PER_WAN_PAIR = 400;
+    private static final long INTERVAL_MILLIS_PER_WAN_PAIR = 60;
 
     private final RoomReplica replica;
 

@@ -16,12 +16,23 @@ final class RemoteSites {
     /** Returns the members of each other site, in the order of {@code rankedMembers}. */
     static List<List<Peer>> groupMembers(List<Peer> rankedMembers) {
         List<List<Peer>> sites = new ArrayList<>();
+        List<Peer> namedMembers = rankedMembers.stream()
+                .filter(member -> member.isShared() && hasCurrentSiteName(member))
+                .toList();
         Map<String, List<Peer>> sitesByName = new HashMap<>();
         for (Peer member : rankedMembers) {
             if (!member.isShared()) {
                 continue;
             }
             String name = member.getSite();
+            if (!hasCurrentSiteName(member)
+                    && namedMembers.stream().noneMatch(named -> named.getSite().equals(member.getSite()))) {
+                name = namedMembers.stream()
+                        .filter(named -> hasSimilarRoundTrip(member, named))
+                        .map(Peer::getSite)
+                        .findFirst()
+                        .orElse("");
+            }
             List<Peer> site = name.isEmpty()
                     ? sites.stream()
                             .filter(other -> hasSimilarRoundTrip(member, other.getFirst()))
@@ -34,6 +45,12 @@ final class RemoteSites {
             site.add(member);
         }
         return sites;
+    }
+
+    /** Without labels, the name of a site changes as its servers find each other. */
+    private static boolean hasCurrentSiteName(Peer member) {
+        return !member.getSiteLabel().isEmpty()
+                || (member.isConnected() && !member.getSite().isEmpty());
     }
 
     private static boolean hasSimilarRoundTrip(Peer peer, Peer other) {

@@ -22,6 +22,9 @@ public final class FetchScheduler {
     /** A relay that is short of CPU pauses for this long between two packs. */
     private static final long RELAY_PAUSE_MILLIS = 3000;
 
+    /** With a longer period, the round trip is short or the queue long, and slow start does not limit a trial. */
+    private static final long MAX_FAILOVER_PERIOD_ROUND_TRIPS = 10;
+
     private static final int SLOW_START_PERIODS = 2;
     private static final int SATURATED_WAIT_FACTOR = 4;
     /** A bridge may be the only path, and its server has already waited for the others of its site. */
@@ -62,7 +65,7 @@ public final class FetchScheduler {
             int siteRank,
             Set<String> unusedSites) {}
 
-    private final Backoff slowTrials = new Backoff(MAX_WAIT_MILLIS / 2, 16 * MAX_WAIT_MILLIS);
+    private final Backoff slowTrials = new Backoff(SATURATED_WAIT_FACTOR * MAX_WAIT_MILLIS, 16 * MAX_WAIT_MILLIS);
     private @Nullable FetchSource lastTrial;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     private long gapPackIntervalMillis;
@@ -133,7 +136,10 @@ public final class FetchScheduler {
     private boolean isStalled(Candidate candidate, @Nullable FetchTarget target, RoomState room, long now) {
         Peer peer = candidate.source.getPeer();
         long periodMillis = peer.getPeriodMillis();
-        if (room.sourceOverdue && !peer.isPathSaturated() && target != null && peer.isOverWan() && !peer.isOverdue()) {
+        if (room.sourceOverdue
+                && target != null
+                && periodMillis <= MAX_FAILOVER_PERIOD_ROUND_TRIPS * peer.getMinRoundTripMillis()
+                && !peer.isOverdue()) {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }
@@ -185,8 +191,9 @@ public final class FetchScheduler {
         }
         long watchMillis =
                 (SLOW_START_PERIODS + turn * turn) * periodMillis + (peer.isOverWan() ? 0 : RELAY_PAUSE_MILLIS);
-        return missingMillis >= turn * MAX_WAIT_MILLIS
+        return missingMillis >= turn * turn * MAX_WAIT_MILLIS
                 || (target != null
+                        && turn <= 2
                         && Math.min(missingMillis, now - room.lastStallMillis) >= watchMillis
                         && now - room.lastBusyMillis >= periodMillis);
     }
