@@ -69,3 +69,13 @@ That also makes it harmless to dial a seed's address whatever descriptors claim.
 | Waiting for a second connection's first frame | `ConnectionPlannerTest.laterOfTwo…`: replaced after 2.3 and 3.4 s |
 | Pings on busy connections | `ConnectionPlannerTest.routeChange…`: three edges cross |
 | The limit of 5 ms | `ConnectionPlannerTest.unlabeledLink…`: four edges cross |
+
+## What remains
+
+**One pair.** Of the 20 networks, one still breaks P4, and the mean of heal time over target fell from 2.0 to 1.45; other work lies between those runs. In that one, seed 52, a traced run found the pair after 11 s,
+and then waited 13 and 26 s before each end fetched. A bridge now fetches in the third turn at the latest. The heal still takes 78 s, with a floor of 39.
+
+**`hostile-satellite`** (`--join-bodies 8 --fill-rate 20000 --max-wait 8`) misses its 25 s. In the last run 100 of 102 rooms were done in 22 s, one in 30 s and one in 41 s.
+In the last, no lazy link joins honest members of the two sites. They are connected, but a traced run first announced the room after 21 s, and fetched 18 s later.
+
+Two servers of that run had kept a slowdown of 18 and 32 while others of their site had 5. The gap's rate was counted only on streams that reported a backlog; now every large pack counts.

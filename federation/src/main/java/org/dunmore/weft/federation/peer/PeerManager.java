@@ -32,6 +32,8 @@ public final class PeerManager {
 
     private static final int CONNECTION_COST = 20_000;
     private static final long SLICE_BUDGET = 2000;
+    /** A smaller pack probably holds live events, which may not have crossed a WAN. */
+    private static final int MIN_GAP_PACK_BYTES = 8192;
 
     /** Receives what concerns rooms and requests. */
     public interface Listener {
@@ -82,7 +84,7 @@ public final class PeerManager {
         admission = new ConnectionAdmission(context, directory);
         gossip = new DirectoryGossip(context, directory, connections.values());
         heartbeats = new Heartbeats(context, sites, connections.values());
-        uplink = new UplinkMonitor(directory.getPeers(), sites, listener::getLastBulkMillis);
+        uplink = new UplinkMonitor(directory.getPeers(), listener::getLastBulkMillis);
         planner = new ConnectionPlanner(
                 scheduler,
                 directory.getPeer(context.getServerName()),
@@ -165,6 +167,9 @@ public final class PeerManager {
         try {
             Message message = MessageCodec.decode(frame);
             connection.recordReceived(message, frame.length);
+            if (message instanceof Message.PackChunk chunk && chunk.packLength() >= MIN_GAP_PACK_BYTES) {
+                uplink.recordPackBytes(chunk.bytes().length, scheduler.getNow());
+            }
             if (!listener.onStreamMessage(connection, message)) {
                 connection.enqueueMessage(message, frame.length);
             }

@@ -15,9 +15,6 @@ public final class SiteMap {
     /** A transfer has left slow start after this many periods, and a pause of one period ends it. */
     private static final int SLOW_START_PERIODS = 2;
 
-    private static final long GAP_RATE_WINDOW_MILLIS = 4000;
-    private static final long GAP_RATE_LIFETIME_MILLIS = 60_000;
-
     private static final class Capacity {
         long rate = DEFAULT_RATE;
         RateMeter transfer = new RateMeter(0);
@@ -30,10 +27,6 @@ public final class SiteMap {
     private final Map<String, Capacity> capacities = new HashMap<>();
     private String ownSiteName;
     private int ownSiteSize = 1;
-    private long windowStartMillis = Scheduler.DISTANT_PAST;
-    private long windowBytes;
-    private long peakWindowBytes;
-    private long peakMillis = Scheduler.DISTANT_PAST;
 
     SiteMap(String serverName) {
         this.serverName = serverName;
@@ -42,7 +35,6 @@ public final class SiteMap {
 
     /** Records bytes from {@code peer} behind which it has more, so that the link and not the source sets their rate. */
     public void recordGapBytes(Peer peer, int byteCount, long now) {
-        recordArrivalRate(byteCount, now);
         if (!peer.isShared()) {
             return;
         }
@@ -62,29 +54,6 @@ public final class SiteMap {
         if (capacity.transferPeakRate > capacity.rate || transferMillis >= SLOW_START_PERIODS * periodMillis) {
             capacity.rate = capacity.transferPeakRate;
         }
-    }
-
-    /** Returns the peak rate of recent gaps in bytes a second, or 0. The link that they crossed is no slower. */
-    long getRecentGapRate(long now) {
-        return now - peakMillis < GAP_RATE_LIFETIME_MILLIS ? peakWindowBytes * 1000 / GAP_RATE_WINDOW_MILLIS : 0;
-    }
-
-    private void recordArrivalRate(int byteCount, long now) {
-        if (now - windowStartMillis >= GAP_RATE_WINDOW_MILLIS) {
-            windowStartMillis = now;
-            windowBytes = 0;
-        }
-        windowBytes += byteCount;
-        if (windowBytes > peakWindowBytes || now - peakMillis >= GAP_RATE_LIFETIME_MILLIS) {
-            peakWindowBytes = windowBytes;
-            peakMillis = now;
-        }
-    }
-
-    /** Discards the rate of earlier gaps, which did not cross a link that has only now healed. */
-    void resetGapRate() {
-        windowStartMillis = Scheduler.DISTANT_PAST;
-        peakMillis = Scheduler.DISTANT_PAST;
     }
 
     /** Returns 0 for a link of 8 Mbit/s or more from the site of {@code peer}, and one more for each quarter of that. */

@@ -27,7 +27,6 @@ final class UplinkMonitor {
     private static final double FULL_BUDGET_GAP_RATE = 250_000;
 
     private final Collection<Peer> peers;
-    private final SiteMap sites;
     private final LongSupplier lastBulkMillis;
     private long firstRecoveryMillis = Scheduler.DISTANT_PAST;
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
@@ -35,12 +34,12 @@ final class UplinkMonitor {
     private long lastSaturatedMillis = Scheduler.DISTANT_PAST;
     private long sampledMillis = Scheduler.DISTANT_PAST;
     private long maxCongestionMillis;
+    private PeakRateMeter packRate = new PeakRateMeter();
     private boolean hadFastHandshake;
 
     /** {@code peers} is a view of all peers. {@code lastBulkMillis} gives when part of a large gap was last stored. */
-    UplinkMonitor(Collection<Peer> peers, SiteMap sites, LongSupplier lastBulkMillis) {
+    UplinkMonitor(Collection<Peer> peers, LongSupplier lastBulkMillis) {
         this.peers = peers;
-        this.sites = sites;
         this.lastBulkMillis = lastBulkMillis;
     }
 
@@ -48,10 +47,15 @@ final class UplinkMonitor {
     void recordRecovery(long now) {
         if (now - lastRecoveryMillis > EPISODE_GAP_MILLIS) {
             firstRecoveryMillis = now;
-            sites.resetGapRate();
+            packRate = new PeakRateMeter();
             hadFastHandshake = false;
         }
         lastRecoveryMillis = now;
+    }
+
+    /** Records bytes of a pack from any peer. A relay passes a gap on as fast as it crosses the site's link. */
+    void recordPackBytes(int byteCount, long now) {
+        packRate.addBytes(byteCount, now);
     }
 
     /** Records that the TLS handshake with {@code peer} took {@code millis}. */
@@ -86,7 +90,9 @@ final class UplinkMonitor {
                 >> Math.min(doublingCount, Integer.SIZE - 1);
         return Math.max(
                 1,
-                Math.min(slowdown, FULL_BUDGET_GAP_RATE / Math.max(1, sites.getRecentGapRate(now) - SLOW_LINK_RATE)));
+                Math.min(
+                        slowdown,
+                        FULL_BUDGET_GAP_RATE / Math.max(1, packRate.getBytesPerSecond(now) - SLOW_LINK_RATE)));
     }
 
     /** Returns the highest {@link Connection#getCongestionMillis} over a WAN link, which one peer can inflate. */

@@ -20,7 +20,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
     private final Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
     private final List<Peer> peers = createPeers("east", 100, 600);
     private final SiteMap sites = new SiteMap("self");
-    private final UplinkMonitor uplink = new UplinkMonitor(peers, sites, () -> lastBulkMillis);
+    private final UplinkMonitor uplink = new UplinkMonitor(peers, () -> lastBulkMillis);
     private final ConnectionPlanner planner =
             new ConnectionPlanner(scheduler, Peer.createSeedPlaceholder("self"), false, sites, uplink, this);
 
@@ -76,7 +76,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
         assertThat(uplink.getSlowdown(now)).isEqualTo(1024);
         assertThat(uplink.getSlowdown(now + 6000)).isEqualTo(32);
 
-        sites.recordGapBytes(peers.getFirst(), 2_000_000, now + 6000);
+        uplink.recordPackBytes(2_000_000, now + 6000);
 
         assertThat(uplink.getSlowdown(now + 6000)).isEqualTo(1);
     }
