@@ -79,3 +79,6 @@ and then waited 13 and 26 s before each end fetched. A bridge now fetches in the
 In the last, no lazy link joins honest members of the two sites. They are connected, but a traced run first announced the room after 21 s, and fetched 18 s later.
 
 Two servers of that run had kept a slowdown of 18 and 32 while others of their site had 5. The gap's rate was counted only on streams that reported a backlog; now every large pack counts.
+
+**`field-federation`** on 400 real servers timed out in two small rooms while its thin links stayed full. A slowdown of 32 gives a server in a site of 160 one lazy handshake in 150 s, also towards an idle link.
+That is the presumed cause; it was not traced. Saturation now slows only dials to the site that shows it, and a room's first lazy link has a floor. Only `UpkeepBudgetTest` measures the two, and all figures above predate them.

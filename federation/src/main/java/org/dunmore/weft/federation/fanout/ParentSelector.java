@@ -84,6 +84,7 @@ final class ParentSelector {
 
     private long connectingSinceMillis;
     private boolean distancesPending;
+    private DialPriority lazyPriority = DialPriority.FIRST_LAZY;
 
     private int lengthAtLastPing;
 
@@ -120,13 +121,16 @@ final class ParentSelector {
                 .filter(peer -> !peer.isShared() && !peer.isUnreachable() && !peer.isOverdue() && !isDemoted(peer, now))
                 .count();
         remoteSites = mayLinkToOtherSites() ? RemoteSites.groupMembers(ranking.getRankedMembers()) : List.of();
+        lazyPriority = neighbors.stream().anyMatch(peer -> peer.isConnected() && !peer.equals(parent))
+                ? DialPriority.LAZY
+                : DialPriority.FIRST_LAZY;
         neighbors = selectNeighbors(now);
         updateParent(now);
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         boolean searching = parent == null ? !candidates.isEmpty() : parent.isOverdue();
         for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
-            planner.requestConnection(neighbor, DialPriority.LAZY);
+            planner.requestConnection(neighbor, lazyPriority);
             if (!neighbor.isConnected() && neighbor.isOverWan()) {
                 // Every room gets its first lazy link before any gets a second.
                 break;
@@ -241,7 +245,7 @@ final class ParentSelector {
             boolean likelyParent = orphaned
                     ? getRankInSite(candidate) < NEIGHBOR_COUNT
                     : nearCount == 0 && candidate.getDistanceClass() == 0;
-            planner.requestProbe(candidate, likelyParent ? getParentPriority() : DialPriority.LAZY);
+            planner.requestProbe(candidate, likelyParent ? getParentPriority() : lazyPriority);
         }
         usable.sort(Comparator.comparing((Peer peer) -> isDemoted(peer, now))
                 .thenComparing(Peer::isShared)

@@ -32,6 +32,10 @@ public final class ConnectionPlanner {
     /** While the budget is short, a pair that its other end searches is dialed this many times less often. */
     private static final int DEFERRED_SEARCH_FACTOR = 4;
 
+    private static final long FIRST_LAZY_TIMEOUT_MILLIS = 15_000;
+    /** One handshake in 3 s. */
+    private static final int OVERDUE_LINK_BYTES_PER_SECOND = 1000;
+
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
     private static final long POLL_MILLIS = 200;
@@ -60,6 +64,8 @@ public final class ConnectionPlanner {
     private final UpkeepBudget budget;
     private final TokenBucket unbudgetedDials =
             new TokenBucket(UNBUDGETED_DIALS_PER_SECOND, 2 * UNBUDGETED_DIALS_PER_SECOND);
+    private final TokenBucket overdueLinkBytes =
+            new TokenBucket(OVERDUE_LINK_BYTES_PER_SECOND, OVERDUE_LINK_BYTES_PER_SECOND);
     private final Alarm alarm;
     private final Map<Peer, DialNeed> needs = new HashMap<>();
     private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
@@ -144,6 +150,11 @@ public final class ConnectionPlanner {
         if (openNeeds.add(need) || !leases.hasLease(priority, now)) {
             alarm.wakeNow();
         }
+        if (priority == DialPriority.FIRST_LAZY) {
+            need.firstLazySinceMillis =
+                    now - need.firstLazyRenewedMillis > LEASE_MILLIS ? now : need.firstLazySinceMillis;
+            need.firstLazyRenewedMillis = now;
+        }
         leases.renewLease(priority, now + LEASE_MILLIS);
     }
 
@@ -181,6 +192,7 @@ public final class ConnectionPlanner {
             }
         }
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
+                .thenComparing(candidate -> candidate.priority != DialPriority.FIRST_LAZY || candidate.need.isRetry())
                 .thenComparingDouble(candidate -> -candidate.waitRatio));
         long nextMillis = Scheduler.NEVER;
         for (Candidate candidate : candidates) {
@@ -224,7 +236,7 @@ public final class ConnectionPlanner {
                 ? getRetryCost(peer, priority, timeoutMillis, now)
                 : priority.isUrgent() ? null : getOptionalCost(need, now);
         if (cost != null) {
-            dueMillis = budget.tryCharge(cost, now);
+            dueMillis = tryChargeOverdueLink(need, priority, cost, now) ? now : budget.tryCharge(cost, now);
         } else if (!unbudgetedDials.tryAcquire(now)) {
             dueMillis = unbudgetedDials.getAvailableMillis(now);
         }
@@ -235,6 +247,20 @@ public final class ConnectionPlanner {
         need.failureOutdated = false;
         dialer.startDial(peer, timeoutMillis, cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
         return now + Math.min(POLL_MILLIS, getRetryMillis(peer, priority));
+    }
+
+    /** Charges a room's first lazy link outside the budget once it has waited too long, unless the link may be very slow. */
+    private boolean tryChargeOverdueLink(DialNeed need, DialPriority priority, Cost cost, long now) {
+        boolean overdue = priority == DialPriority.FIRST_LAZY
+                && !metered
+                && !need.isRetry()
+                && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis()) >= FIRST_LAZY_TIMEOUT_MILLIS
+                && uplink.hasRateEvidence()
+                && overdueLinkBytes.getAvailableMillis(now) == now;
+        if (overdue) {
+            overdueLinkBytes.spendTokens(now, cost.serverBytes());
+        }
+        return overdue;
     }
 
     private long getIntervalMillis(DialNeed need, DialPriority priority) {
@@ -257,21 +283,25 @@ public final class ConnectionPlanner {
             return createCost(priority.isUrgent() ? Share.URGENT_RETRY : Share.SEARCH_RETRY, bytes, peer);
         }
         boolean active = !metered && !peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_MILLIS;
-        return new Cost(Share.URGENT_RETRY, active ? bytes / ACTIVE_GAP_FACTOR : bytes, 0);
+        return new Cost(Share.URGENT_RETRY, active ? bytes / ACTIVE_GAP_FACTOR : bytes, 0, false);
     }
 
     private Cost getOptionalCost(DialNeed need, long now) {
         DialPriority priority = need.connections.findPriority(now);
         if (priority != null && need.peer.getMinRoundTripMillis() >= 0) {
-            Share share = priority == DialPriority.LAZY ? Share.LAZY_LINK : Share.AUDIT;
+            Share share = priority == DialPriority.SEARCH ? Share.AUDIT : Share.LAZY_LINK;
             return createCost(share, UpkeepBudget.HANDSHAKE_BYTES, need.peer);
         }
-        Share share = need.probes.hasLease(DialPriority.LAZY, now) ? Share.LAZY_LINK : Share.FIRST_PROBE;
+        Share share = need.findPriority(now) == DialPriority.SEARCH ? Share.FIRST_PROBE : Share.LAZY_LINK;
         return createCost(share, UpkeepBudget.PROBE_BYTES, need.peer);
     }
 
     private Cost createCost(Share share, int bytes, Peer peer) {
-        return new Cost(share, bytes, peer.isOverWan() ? bytes * sites.getOwnSiteSize() : 0);
+        return new Cost(
+                share,
+                bytes,
+                peer.isOverWan() ? bytes * sites.getOwnSiteSize() : 0,
+                uplink.isSiteSaturated(peer, scheduler.getNow()));
     }
 
     /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */

@@ -43,6 +43,10 @@ final class DialNeed {
     long lastDialMillis = Scheduler.DISTANT_PAST;
     /** When the present request for a connection began. */
     long requestedMillis = Scheduler.DISTANT_PAST;
+    /** When the present series of {@link DialPriority#FIRST_LAZY} requests began, and when it was last renewed. */
+    long firstLazySinceMillis;
+
+    long firstLazyRenewedMillis = Scheduler.DISTANT_PAST;
     /** Whether another peer has recovered since the last dial, so that the next one does not count as a retry. */
     boolean failureOutdated;
 

@@ -6,7 +6,9 @@ public enum DialPriority {
     GAP(50, 200),
     /** A room without a parent, or a user's request. */
     REQUIRED(400, 1000),
-    /** A link that checks or bypasses a working one. */
+    /** A room's first lazy link, without which it depends on its parent's honesty. */
+    FIRST_LAZY(2000, 2000),
+    /** Any other link that checks or bypasses a working one. */
     LAZY(2000, 2000),
     /** Nothing known: the peer is one of many that are visited in turn. */
     SEARCH(2000, 2000);

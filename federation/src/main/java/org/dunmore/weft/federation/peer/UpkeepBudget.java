@@ -40,13 +40,19 @@ final class UpkeepBudget {
     }
 
     /** What a dial costs this server, and what it costs the site's links if each server of the site makes one. */
-    record Cost(Share share, int serverBytes, int siteBytes) {}
+    record Cost(Share share, int serverBytes, int siteBytes, boolean saturatedSite) {}
 
     /** The site's part is paid before a dial, from credit that accrues while it waits. Otherwise all would dial at once. */
+    private static final class SiteCredit {
+        double bytes;
+        long accruedMillis = Scheduler.DISTANT_PAST;
+    }
+
+    /** Dials to saturated sites have their own credit, so that they do not delay the others. */
     private static final class Account {
         final TokenBucket server;
-        double siteCreditBytes;
-        long accruedMillis = Scheduler.DISTANT_PAST;
+        final SiteCredit saturatedCredit = new SiteCredit();
+        final SiteCredit unsaturatedCredit = new SiteCredit();
 
         Account(int serverBytesPerSecond) {
             server = new TokenBucket(serverBytesPerSecond, serverBytesPerSecond);
@@ -67,21 +73,21 @@ final class UpkeepBudget {
         Share share = cost.share;
         Account account = accounts.computeIfAbsent(
                 share, _ -> new Account(share.serverBytesPerSecond / (metered ? METERED_DIVISOR : 1)));
-        if (account.siteCreditBytes < cost.siteBytes) {
-            double bytesPerMilli =
-                    share.siteBytesPerSecond / Math.max(1, uplink.getSlowdown(now) / share.toleratedSlowdown) / 1000;
-            account.siteCreditBytes += bytesPerMilli * Math.min(ACCRUAL_MILLIS, now - account.accruedMillis);
-            account.accruedMillis = now;
-            if (account.siteCreditBytes < cost.siteBytes) {
-                return now
-                        + Math.clamp(
-                                (long) ((cost.siteBytes - account.siteCreditBytes) / bytesPerMilli), 1, ACCRUAL_MILLIS);
+        SiteCredit credit = cost.saturatedSite ? account.saturatedCredit : account.unsaturatedCredit;
+        if (credit.bytes < cost.siteBytes) {
+            double bytesPerMilli = share.siteBytesPerSecond
+                    / Math.max(1, uplink.getSlowdown(cost.saturatedSite, now) / share.toleratedSlowdown)
+                    / 1000;
+            credit.bytes += bytesPerMilli * Math.min(ACCRUAL_MILLIS, now - credit.accruedMillis);
+            credit.accruedMillis = now;
+            if (credit.bytes < cost.siteBytes) {
+                return now + Math.clamp((long) ((cost.siteBytes - credit.bytes) / bytesPerMilli), 1, ACCRUAL_MILLIS);
             }
         }
         long availableMillis = account.server.getAvailableMillis(now);
         if (availableMillis == now) {
             account.server.spendTokens(now, cost.serverBytes);
-            account.siteCreditBytes -= cost.siteBytes;
+            credit.bytes -= cost.siteBytes;
         }
         return availableMillis;
     }

@@ -1,6 +1,8 @@
 package org.dunmore.weft.federation.peer;
 
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -28,6 +30,9 @@ final class UplinkMonitor {
 
     private final Collection<Peer> peers;
     private final LongSupplier lastBulkMillis;
+    /** When each site last showed saturation. */
+    private final Map<String, Long> saturatedSites = new HashMap<>();
+
     private long firstRecoveryMillis = Scheduler.DISTANT_PAST;
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
     private long firstSaturatedMillis = Scheduler.DISTANT_PAST;
@@ -35,7 +40,7 @@ final class UplinkMonitor {
     private long sampledMillis = Scheduler.DISTANT_PAST;
     private long maxCongestionMillis;
     private PeakRateMeter packRate = new PeakRateMeter();
-    private boolean hadFastHandshake;
+    private boolean hasRateEvidence;
 
     /** {@code peers} is a view of all peers. {@code lastBulkMillis} gives when part of a large gap was last stored. */
     UplinkMonitor(Collection<Peer> peers, LongSupplier lastBulkMillis) {
@@ -48,7 +53,7 @@ final class UplinkMonitor {
         if (now - lastRecoveryMillis > EPISODE_GAP_MILLIS) {
             firstRecoveryMillis = now;
             packRate = new PeakRateMeter();
-            hadFastHandshake = false;
+            hasRateEvidence = false;
         }
         lastRecoveryMillis = now;
     }
@@ -56,16 +61,21 @@ final class UplinkMonitor {
     /** Records bytes of a pack from any peer. A relay passes a gap on as fast as it crosses the site's link. */
     void recordPackBytes(int byteCount, long now) {
         packRate.addBytes(byteCount, now);
+        hasRateEvidence |= packRate.getBytesPerSecond(now) > SLOW_LINK_RATE;
     }
 
     /** Records that the TLS handshake with {@code peer} took {@code millis}. */
     void recordHandshake(Peer peer, long millis) {
-        hadFastHandshake |= peer.isOverWan() && millis - peer.getMinRoundTripMillis() <= FAST_HANDSHAKE_MILLIS;
+        hasRateEvidence |= peer.isOverWan() && millis - peer.getMinRoundTripMillis() <= FAST_HANDSHAKE_MILLIS;
     }
 
     /** Returns whether rooms are reconnecting or a gap is arriving. */
     boolean isHealing(long now) {
         return now - lastRecoveryMillis <= RECONNECTION_MILLIS || isReceivingGap(now);
+    }
+
+    long getHealStartMillis() {
+        return firstRecoveryMillis;
     }
 
     /** Returns whether a heal has only just begun, so that no optional dial may start. */
@@ -78,21 +88,37 @@ final class UplinkMonitor {
      * budget restarts low and doubles, as TCP's window does. A gap that arrives fast shows that the link is not slow.
      */
     double getSlowdown(long now) {
+        return getSlowdown(true, now);
+    }
+
+    /** Returns the slowdown of dials to a site that is saturated, or to one that is not. */
+    double getSlowdown(boolean saturatedSite, long now) {
         samplePeers(now);
         // Any two peers can feign saturation, but only stored events show a gap.
         boolean competesWithHeal = now - Math.max(firstRecoveryMillis, firstSaturatedMillis) <= 2 * RECONNECTION_MILLIS
                 || isReceivingGap(now);
         long restartMillis = Math.max(
-                Math.max(firstRecoveryMillis, lastSaturatedMillis),
+                Math.max(firstRecoveryMillis, saturatedSite ? lastSaturatedMillis : Scheduler.DISTANT_PAST),
                 lastBulkMillis.getAsLong() + MAX_BULK_PAUSE_MILLIS / 2);
         long doublingCount = Math.max(0, now - restartMillis) / DOUBLING_MILLIS;
-        int slowdown = (competesWithHeal && !hadFastHandshake ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN)
+        int slowdown = (competesWithHeal && !hasRateEvidence ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN)
                 >> Math.min(doublingCount, Integer.SIZE - 1);
         return Math.max(
                 1,
                 Math.min(
                         slowdown,
                         FULL_BUDGET_GAP_RATE / Math.max(1, packRate.getBytesPerSecond(now) - SLOW_LINK_RATE)));
+    }
+
+    /** Returns whether a handshake or a gap has shown a link of over 400 kbit/s since the last heal began. */
+    boolean hasRateEvidence() {
+        return hasRateEvidence;
+    }
+
+    /** Returns whether the link to the site of {@code peer} may be full. Without evidence of a rate, any link may be. */
+    boolean isSiteSaturated(Peer peer, long now) {
+        samplePeers(now);
+        return !hasRateEvidence || peer.getSite().isEmpty() || saturatedSites.containsKey(peer.getSite());
     }
 
     /** Returns the highest {@link Connection#getCongestionMillis} over a WAN link, which one peer can inflate. */
@@ -110,11 +136,15 @@ final class UplinkMonitor {
             return;
         }
         sampledMillis = now;
+        saturatedSites.values().removeIf(millis -> now - millis > RECONNECTION_MILLIS / 2);
         int saturatedPeerCount = 0;
         maxCongestionMillis = 0;
         for (Peer peer : peers) {
             if (peer.isOverWan()) {
-                saturatedPeerCount += showsSaturation(peer, now) ? 1 : 0;
+                if (showsSaturation(peer, now)) {
+                    saturatedPeerCount++;
+                    saturatedSites.put(peer.getSite(), now);
+                }
                 maxCongestionMillis = Math.max(maxCongestionMillis, peer.getCongestionMillis());
             }
         }

@@ -104,6 +104,32 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
         assertThat(uplink.getSlowdown(now)).isEqualTo(32);
     }
 
+    @Test
+    void firstLazyLinkBypassesASlowdownAfterFifteenSeconds() {
+        uplink.recordHandshake(peers.getFirst(), 610);
+        Runnable requests = () -> {
+            lastBulkMillis = now;
+            planner.requestConnection(peers.get(1), DialPriority.LAZY);
+            planner.requestConnection(peers.get(2), DialPriority.FIRST_LAZY);
+        };
+
+        assertThat(collectDials(14_000, requests)).isEmpty();
+        assertThat(collectDials(2000, requests)).isEqualTo(peers.get(2).getAddresses());
+    }
+
+    @Test
+    void saturatedSiteDoesNotDelayDialsToAnother() {
+        uplink.recordHandshake(peers.getFirst(), 610);
+        peers.subList(0, 3).forEach(peer -> peer.reportedSiteName = "radio");
+        peers.get(3).reportedSiteName = "satellite";
+
+        assertThat(collectDials(3000, () -> {
+                    peers.subList(0, 2).forEach(peer -> peer.recordRoundTrip(2000, now));
+                    peers.subList(2, 4).forEach(peer -> planner.requestConnection(peer, DialPriority.LAZY));
+                }))
+                .isEqualTo(peers.get(3).getAddresses());
+    }
+
     /** Runs {@code requests} each second for {@code durationMillis}, and returns the dialed addresses. */
     private List<String> collectDials(long durationMillis, Runnable requests) {
         List<String> addresses = new ArrayList<>();
