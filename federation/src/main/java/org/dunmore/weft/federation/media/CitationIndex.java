@@ -24,9 +24,12 @@ final class CitationIndex {
     /** A look-up reads this many of a room's first citations of a file, and as many of its last. */
     private static final int MAX_SCANNED_COUNT = 8;
 
-    /** A whole JSON string that is a URI. JSON may escape a slash. */
+    /**
+     * A URI as the value of a property such as {@code url} or {@code thumbnail_url}. JSON may escape a slash. Other strings
+     * do not count, because a sender may repeat them from another user: an invitee's display name, or a reaction's key.
+     */
     private static final Pattern URI_PATTERN =
-            Pattern.compile("\"mxc:\\\\?/\\\\?/[a-z0-9.:-]{1,255}+\\\\?/(" + MediaId.PATTERN + ")\"");
+            Pattern.compile("url\"\\s*+:\\s*+\"mxc:\\\\?/\\\\?/[a-z0-9.:-]{1,255}+\\\\?/(" + MediaId.PATTERN + ")\"");
 
     private static final byte[] UNVERIFIED = {0};
     private static final byte[] VERIFIED = {1};

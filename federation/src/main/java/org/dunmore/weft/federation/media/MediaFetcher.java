@@ -122,7 +122,8 @@ final class MediaFetcher {
             fetch.search.getResult().cancel(false);
         } else if (replica == null
                 || !replica.isJoined()
-                || replica.getMembers().isEmpty()) {
+                || (replica.getMembers().isEmpty()
+                        && citation.getSenderServer().equals(context.node().getServerName()))) {
             failFetch(citation, "this server lacks the file, and shares the citing room with no other server");
         } else {
             Peer self = context.peers().getDirectory().getPeer(context.node().getServerName());

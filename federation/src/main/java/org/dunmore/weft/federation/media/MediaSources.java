@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.media;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.fanout.MemberRanking;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomLink;
@@ -33,10 +34,12 @@ final class MediaSources {
     record Source(Peer peer, Role role) {}
 
     private final RoomReplica replica;
+    private final Peer self;
     private final MemberRanking ranking;
 
     MediaSources(RoomReplica replica, Peer self) {
         this.replica = replica;
+        this.self = self;
         Set<String> unreachableNames =
                 replica.getDissemination().getUnreachableMembers().keySet();
         ranking = new MemberRanking(
@@ -55,7 +58,7 @@ final class MediaSources {
         return replica.getMembers().size() - ranking.getRankedMembers().size();
     }
 
-    /** {@code sender} is the server that wrote the citing event. */
+    /** {@code sender} wrote the citing event. It may have the only copy, so it is listed even if it has left the room. */
     List<Source> listSources(Peer sender) {
         int senderHash = (int) (sender.getNameHash() >>> Integer.SIZE);
         List<Peer> proxies = replica.getLinks().stream()
@@ -64,10 +67,15 @@ final class MediaSources {
                         && link.getPresence().contains(senderHash))
                 .map(RoomLink::getPeer)
                 .toList();
-        return ranking.getRankedMembers().stream()
+        return Stream.concat(
+                        ranking.getRankedMembers().stream(), Stream.of(sender).filter(this::isFormerMember))
                 .map(peer -> new Source(peer, classifyMember(peer, sender, proxies.contains(peer))))
                 .sorted(Comparator.comparing(Source::role))
                 .toList();
+    }
+
+    private boolean isFormerMember(Peer sender) {
+        return !sender.equals(self) && !replica.isMember(sender.getName());
     }
 
     private Role classifyMember(Peer peer, Peer sender, boolean isProxy) {

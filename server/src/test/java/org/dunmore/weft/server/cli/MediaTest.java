@@ -57,6 +57,42 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
+    void uriThatAReaderRepeatsFromAnOutsiderGivesNoRight() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        JsonClient carol = federation.registerUser("north", "carol");
+        String carolId = carol.sendRequest("GET", "/account/whoami", null)
+                .path("user_id")
+                .asString();
+        carol.sendRequest("PUT", "/profile/" + carolId + "/displayname", Map.of("displayname", uri));
+        alice.sendRequest("POST", "/rooms/" + roomId + "/invite", Map.of("user_id", carolId));
+        TrainingRun.joinRoom(carol, roomId, "north");
+        String eventId = citeFile(carol, roomId, "");
+        for (JsonClient user : List.of(carol, alice)) {
+            user.sendRequest(
+                    "PUT",
+                    "/rooms/" + roomId + "/send/m.reaction/1",
+                    Map.of("m.relates_to", Map.of("rel_type", "m.annotation", "event_id", eventId, "key", uri)));
+        }
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void serverThatHasLeftSuppliesItsFiles() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(bob, CONTENT);
+        citeFile(bob, roomId, uri);
+        awaitEqualRooms();
+        bob.sendRequest("POST", "/rooms/" + roomId + "/leave", Map.of());
+        waitUntil(() -> alice.sendRequest("GET", "/rooms/" + roomId + "/joined_members", null)
+                        .path("joined")
+                        .size()
+                == 1);
+        federation.stopServer("south");
+        federation.startServer("south");
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+    }
+
+    @Test
     void forwardedFileReachesARoomWithoutItsOriginAndOutlastsTheOriginal() throws Exception {
         JsonClient bob = addSouth();
         String uri = uploadFile(alice, CONTENT);
