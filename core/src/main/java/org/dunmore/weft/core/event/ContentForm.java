@@ -41,10 +41,6 @@ public enum ContentForm {
     }
 
     static ContentForm findShortest(byte[] content) {
-        // Further properties can lie between a prefix and a suffix, and readers expect no relation in a plain form.
-        if (hasNestedObject(content)) {
-            return VERBATIM;
-        }
         if (BODY_FIRST.matchesContent(content)) {
             return BODY_FIRST;
         }
