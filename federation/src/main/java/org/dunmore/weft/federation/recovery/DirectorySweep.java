@@ -18,7 +18,7 @@ final class DirectorySweep {
     private static final long INTERVAL_MILLIS = 500;
 
     /** Without a sign of a loss, a sweep covers this many servers: about 50 KB of handshakes. */
-    private static final int MAX_PRECAUTIONARY_PEER_COUNT = 16;
+    private static final int MAX_STARTUP_PEER_COUNT = 16;
 
     /** How many servers are dialed in each interval. A metered server dials one. */
     private static final int DIALS_PER_INTERVAL = 32;
@@ -78,7 +78,7 @@ final class DirectorySweep {
                 // Other connections reach the rest in time, but not metered servers.
                 .sorted(Comparator.comparing((Peer peer) -> peer.isMetered() != settings.isBehindNat())
                         .thenComparing(peer -> !coveringNames.contains(peer.getName())))
-                .limit(startedEmpty || recovery.isLossSuspected() ? Long.MAX_VALUE : MAX_PRECAUTIONARY_PEER_COUNT)
+                .limit(startedEmpty || recovery.isLossSuspected() ? Long.MAX_VALUE : MAX_STARTUP_PEER_COUNT)
                 .filter(peer -> !recovery.hasListed(peer)
                         && (keepsFailedPeers || !dialedPeers.contains(peer) || !peer.isUnreachable()))
                 .filter(peer -> !peer.isConnected() || !dialedPeers.contains(peer))

@@ -38,7 +38,7 @@ class BusyServerTest {
 
     /** A relay that is paused for 2.2 s at a time delivers late, but before any connection times out. */
     @Test
-    void graftsAroundSlowRelayBecomeRare() {
+    void fetchesAroundSlowRelayBecomeRare() {
         Simulation simulation = new Simulation(1, 6);
         simulation.startServers();
         List<Fixture> rooms = IntStream.range(0, ROOM_COUNT / 3)
@@ -56,7 +56,7 @@ class BusyServerTest {
             simulation.runFor(300);
         }
 
-        // Each graft, and each restart that it causes, is a subscription. Without a budget there are about 350.
+        // Each fetch, and each restart that it causes, is a subscription. Without a budget there are about 350.
         assertThat(subscribeCount.get()).isLessThan(250);
         rooms.forEach(room -> simulation.awaitConvergence(room.roomId(), simulation.getServers()));
     }

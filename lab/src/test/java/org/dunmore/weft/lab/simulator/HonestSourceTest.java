@@ -14,7 +14,7 @@ class HonestSourceTest {
     /** A full disk delays imports, so the server subscribes to further sources, which then deliver only duplicates. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-    void sourceOfDuplicatesIsNotAccusedOfWithholding(int serverIndex) {
+    void sourceOfDuplicatesIsNotSuspendedForWithholding(int serverIndex) {
         Fixture fixture = Fixture.createFixture(6);
         Simulation simulation = fixture.simulation();
         AtomicInteger requestCount = countMessages(fixture, serverIndex, Message.HeadsRequest.class);

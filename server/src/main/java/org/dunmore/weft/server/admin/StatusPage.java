@@ -77,7 +77,7 @@ final class StatusPage {
                 <h2>Latest events, in order of arrival</h2>{}
                 <p>Each row is a server. A line leads left to an event that this one depends on; it is dotted if that event
                 is older than the picture. Blue: message. Orange: state. White: merge. Red: rejected. Green ring: tip.</p>
-                """, room.getId(), room.getLength(), new GraphPicture(room).renderSvg()));
+                """, room.getId(), room.getLength(), new GraphSvgRenderer(room).renderSvg()));
     }
 
     static Response loadStyleSheet() {

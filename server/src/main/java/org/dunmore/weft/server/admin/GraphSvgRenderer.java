@@ -8,7 +8,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 
 /** Draws a room's latest events as SVG: one column for each log position and one row for each origin. */
-final class GraphPicture {
+final class GraphSvgRenderer {
     private static final int MAX_EVENT_COUNT = 44;
     private static final int COLUMN_WIDTH = 20;
 
@@ -19,7 +19,7 @@ final class GraphPicture {
     private final int firstPosition;
     private final List<String> originNames;
 
-    GraphPicture(Room room) {
+    GraphSvgRenderer(Room room) {
         this.room = room;
         firstPosition = Math.max(0, room.getLength() - MAX_EVENT_COUNT);
         originNames =
