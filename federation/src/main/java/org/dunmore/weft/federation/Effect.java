@@ -17,6 +17,9 @@ public sealed interface Effect {
     /** Stops or resumes reading from the socket. Frames that were already read may still be delivered. */
     record SetReading(long connectionId, boolean enabled) implements Effect {}
 
+    /** Stops reading for good, and closes the receive window, so that the peer's TCP stops sending. */
+    record RefuseInput(long connectionId) implements Effect {}
+
     /** Aborts a connection in any phase, discarding unsent bytes. It is not answered. */
     record Close(long connectionId) implements Effect {}
 

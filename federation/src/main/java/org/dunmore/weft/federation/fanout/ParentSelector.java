@@ -121,9 +121,10 @@ final class ParentSelector {
                 .filter(peer -> !peer.isShared() && !peer.isUnreachable() && !peer.isOverdue() && !isDemoted(peer, now))
                 .count();
         remoteSites = mayLinkToOtherSites() ? RemoteSites.groupMembers(ranking.getRankedMembers()) : List.of();
-        lazyPriority = neighbors.stream().anyMatch(peer -> peer.isConnected() && !peer.equals(parent))
-                ? DialPriority.LAZY
-                : DialPriority.FIRST_LAZY;
+        lazyPriority =
+                neighbors.stream().anyMatch(peer -> peer.isConnected() && !peer.equals(parent) && peer.isShared())
+                        ? DialPriority.LAZY
+                        : DialPriority.FIRST_LAZY;
         neighbors = selectNeighbors(now);
         updateParent(now);
         int length = replica.getRoom().getLength();

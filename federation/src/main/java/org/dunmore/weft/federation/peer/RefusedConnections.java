@@ -9,7 +9,7 @@ import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
 /**
- * Holds one connection of each refused peer open and unread. The peer can fill its receive window once, whereas each new
+ * Holds one connection of each refused peer open and unread. The peer can send one flight, whereas each new
  * connection would let it send a handshake and a first flight over a shared link.
  */
 final class RefusedConnections {
@@ -29,7 +29,7 @@ final class RefusedConnections {
         if (formerId != null) {
             scheduler.emitEffect(new Effect.Close(formerId));
         }
-        scheduler.emitEffect(new Effect.SetReading(connectionId, false));
+        scheduler.emitEffect(new Effect.RefuseInput(connectionId));
         sendPong(connectionId, serverName, endMillis);
     }
 

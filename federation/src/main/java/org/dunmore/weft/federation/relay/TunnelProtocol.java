@@ -177,6 +177,7 @@ final class TunnelProtocol extends ForwardingProtocol implements Tunnel.Owner {
             case Effect.Secure(long id) -> openTunnel(id);
             case Effect.Send(long id, byte[] frame) -> applyToTunnel(id, tunnel -> tunnel.sendFrame(frame));
             case Effect.SetReading(long id, boolean enabled) -> applyToTunnel(id, tunnel -> tunnel.setReading(enabled));
+            case Effect.RefuseInput(long id) -> applyToTunnel(id, tunnel -> tunnel.setReading(false));
             case Effect.Close(long id) -> dials.remove(id) != null || applyToTunnel(id, Tunnel::close);
             default -> false;
         };

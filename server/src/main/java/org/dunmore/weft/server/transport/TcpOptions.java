@@ -74,6 +74,12 @@ public final class TcpOptions {
         return channel;
     }
 
+    /** The kernel raises the buffer to its minimum, and drops what the advertised window admitted beyond that. */
+    static void closeReceiveWindow(Channel channel) {
+        channel.config().setAutoRead(false);
+        channel.config().setOption(ChannelOption.SO_RCVBUF, 1);
+    }
+
     static void limitPacingRate(Channel channel, double bytesPerSecond) {
         channel.config()
                 .setOption(MAX_PACING_RATE, bytesPerSecond < Integer.MAX_VALUE ? (int) Math.ceil(bytesPerSecond) : -1);
