@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.event;
 
+import static org.dunmore.weft.core.codec.ByteSearch.findByte;
+
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,11 @@ public record PackedBody(
     /** Returns whether the content has no plain form, and contains {@code mxc:}. */
     public boolean mayHaveMediaUri() {
         if (form == ContentForm.VERBATIM) {
-            for (int i = textOffset + 3; i < textOffset + textLength; i++) {
-                if (buffer[i] == ':' && buffer[i - 1] == 'c' && buffer[i - 2] == 'x' && buffer[i - 3] == 'm') {
+            int endOffset = textOffset + textLength - 2;
+            for (int i = findByte(buffer, 'x', textOffset + 1, endOffset);
+                    i < endOffset;
+                    i = findByte(buffer, 'x', i + 1, endOffset)) {
+                if (buffer[i - 1] == 'm' && buffer[i + 1] == 'c' && buffer[i + 2] == ':') {
                     return true;
                 }
             }
@@ -51,7 +56,7 @@ public record PackedBody(
     }
 
     public boolean isMerge() {
-        return sender.encoded().length == 0;
+        return sender.userId().isEmpty();
     }
 
     public boolean isState() {

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.graph;
 
+import static org.dunmore.weft.core.codec.ByteSearch.findByte;
+
 import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.PackedBody;
 
@@ -15,14 +17,5 @@ final class FlatContent {
                 ? body.textOffset() + 1
                 : findByte(body.buffer(), '"', body.textOffset(), endOffset);
         return findByte(body.buffer(), '{', startOffset, endOffset) >= endOffset && body.erasure() == null;
-    }
-
-    /** Returns at least {@code endOffset} if the range lacks {@code value}. */
-    private static int findByte(byte[] bytes, char value, int startOffset, int endOffset) {
-        int offset = startOffset;
-        while (offset < endOffset && bytes[offset] != value) {
-            offset++;
-        }
-        return offset;
     }
 }
