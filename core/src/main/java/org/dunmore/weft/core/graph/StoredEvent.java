@@ -124,6 +124,16 @@ public final class StoredEvent {
         return readSender(skipToBody());
     }
 
+    /** Returns the type of {@link #getBody} without reading the content, which may be in a compressed block. */
+    public String getType() {
+        if (hasFlag(MESSAGE_TYPE)) {
+            return EventTypes.MESSAGE;
+        }
+        ByteReader reader = skipToBody();
+        readSender(reader);
+        return readType(reader);
+    }
+
     /** Returns {@link Event#format()}. */
     public int getFormat() {
         return (skipToContent().readByte() & CURRENT_FORMAT) != 0 ? Event.CURRENT_FORMAT : Event.LEGACY_FORMAT;
@@ -148,9 +158,7 @@ public final class StoredEvent {
 
     /** See {@link Remnants#isVerifiable}. */
     public boolean hasVerifiableRemnant() {
-        ByteReader reader = skipToBody();
-        readSender(reader);
-        return Remnants.isVerifiable(getFormat(), readType(reader), isState());
+        return Remnants.isVerifiable(getFormat(), getType(), isState());
     }
 
     byte[] copyFieldsBeforeContent() {

@@ -1,7 +1,6 @@
 package org.dunmore.weft.core.view;
 
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -28,7 +27,7 @@ final class Evasions {
         if (!event.isAccepted() || event.isMerge() || event.getFrontierBefore() == room.getCurrentFrontier()) {
             return null;
         }
-        StateEvent cause = findCauseOfDenial(event.getBody());
+        StateEvent cause = findCauseOfDenial(event.getSender(), event.getType(), event.isState());
         return cause == null
                         || cause.getPosition() == event.getPosition()
                         || !room.getStateGraph().ignoresEvent(event.getFrontierBefore(), cause)
@@ -36,16 +35,16 @@ final class Evasions {
                 : cause;
     }
 
-    private @Nullable StateEvent findCauseOfDenial(EventBody body) {
+    private @Nullable StateEvent findCauseOfDenial(String sender, String type, boolean isState) {
         RoomState state = room.getCurrentState();
-        StateEvent member = state.get(EventTypes.MEMBER, body.sender());
+        StateEvent member = state.get(EventTypes.MEMBER, sender);
         StateEvent removal =
                 member != null && member.getMembership() == Membership.BAN ? member : Memberships.findDeparture(member);
         // A user cannot cancel a demotion by leaving.
-        if (removal != null && !removal.getSender().equals(body.sender())) {
+        if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        Demotions.Right right = new Demotions.SendRight(body.sender(), body.type(), body.isState());
-        return body.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state) ? null : demotions.findDemotion(right);
+        Demotions.Right right = new Demotions.SendRight(sender, type, isState);
+        return type.equals(EventTypes.MEMBER) || right.isGrantedBy(state) ? null : demotions.findDemotion(right);
     }
 }
