@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -178,15 +177,28 @@ final class TransactionBackup {
 
     /** Among equally near members the busiest connections come first, since they most likely carry the event too. */
     private List<Connection> selectHolders(Room room) {
-        List<Connection> members = connections.stream()
-                .filter(connection -> connection.isOpen()
-                        && room.getServers().isJoined(connection.getPeer().getName()))
-                .sorted(Comparator.comparing(
-                                (Connection connection) -> connection.getPeer().isShared())
-                        .thenComparingInt(connection -> -connection.getWriteRate()))
-                .limit(NEAR_HOLDER_COUNT)
-                .toList();
+        List<Connection> members = new ArrayList<>(NEAR_HOLDER_COUNT + 1);
+        for (Connection connection : connections) {
+            int index = members.size();
+            while (index > 0 && isBetterHolder(connection, members.get(index - 1))) {
+                index--;
+            }
+            if (index < NEAR_HOLDER_COUNT
+                    && connection.isOpen()
+                    && room.getServers().isJoined(connection.getPeer().getName())) {
+                members.add(index, connection);
+                if (members.size() > NEAR_HOLDER_COUNT) {
+                    members.removeLast();
+                }
+            }
+        }
         return !members.isEmpty() && members.getLast().getPeer().isShared() ? members.subList(0, 1) : members;
+    }
+
+    private static boolean isBetterHolder(Connection candidate, Connection other) {
+        return candidate.getPeer().isShared() == other.getPeer().isShared()
+                ? candidate.getWriteRate() > other.getWriteRate()
+                : other.getPeer().isShared();
     }
 
     private long getKeyMask(long maskedEvent) {
