@@ -1,11 +1,10 @@
 package org.dunmore.weft.server.storage;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
@@ -37,12 +36,14 @@ final class CommitMarker implements AutoCloseable {
         }
     }
 
-    private final FileChannel channel;
+    /** Under C1, the Java code of a {@code FileChannel} write costs more than twice its system call. */
+    private final RandomAccessFile markerFile;
+
     private final long directoryStamp;
 
     CommitMarker(Path directory) throws IOException {
         directoryStamp = readDirectoryStamp(directory);
-        channel = FileChannel.open(directory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        markerFile = new RandomAccessFile(directory.resolve(FILE_NAME).toFile(), "rw");
     }
 
     /** Returns null if the file is missing or damaged. */
@@ -62,16 +63,17 @@ final class CommitMarker implements AutoCloseable {
     }
 
     void writeSequenceNumber(long sequenceNumber) throws IOException {
-        channel.write(new Content(sequenceNumber, directoryStamp).encode(), 0);
+        markerFile.seek(0);
+        markerFile.write(new Content(sequenceNumber, directoryStamp).encode().array());
     }
 
     void syncFile() throws IOException {
-        channel.truncate(PAYLOAD_BYTES + Integer.BYTES).force(true);
+        markerFile.getChannel().truncate(PAYLOAD_BYTES + Integer.BYTES).force(true);
     }
 
     @Override
     public void close() throws IOException {
-        try (channel) {
+        try (markerFile) {
             syncFile();
         }
     }
