@@ -4,7 +4,8 @@ set -euo pipefail
 shopt -s nullglob
 cd "$(dirname "$(readlink -f "$0")")/.."
 
-STAGE_TIMEOUT_SECONDS=1200
+# Ends a stage that hangs. With fewer than 8 cores, the stages that run together wait for CPU time.
+STAGE_TIMEOUT_SECONDS=$(($(nproc) < 8 ? 3600 : 1200))
 OUTPUT_DIRECTORY=build/test
 # A stage can keep about four cores busy, but spends much of its time in waits.
 MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 3))
@@ -61,7 +62,10 @@ find_node_problem() {
 run_stage() {
   case $1 in
     # Jazzer only replays its inputs here, so its instrumentation would slow the other tests for nothing.
-    java) mvn -B -Dstyle.color=never -Plint -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile clean test ;;
+    java)
+      mvn -B -Dstyle.color=never -Plint -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile \
+        "-DforkCount=$(($(nproc) / 8 + 1))" clean test
+      ;;
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
     cluster | multi-host | operations | full-disk) "scripts/test-$1.sh" ;;
