@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -51,12 +50,6 @@ public final class MembershipIndex {
     public List<Room> getRooms(String userId) {
         updateIndex();
         return List.copyOf(roomsByUser.getOrDefault(userId, Set.of()));
-    }
-
-    public List<Room> getJoinedRooms(String userId) {
-        return getRooms(userId).stream()
-                .filter(room -> room.getCurrentState().getMembership(userId) == Membership.JOIN)
-                .toList();
     }
 
     public void updateIndex() {

@@ -37,10 +37,6 @@ final class PresenceMap {
         return absences;
     }
 
-    long getLastChangeMillis() {
-        return lastChangeMillis;
-    }
-
     /**
      * Returns how long to wait before repairing a gap from the absent {@code member}, for a random {@code fraction}. Every
      * present server may be about to do the same. The expected number of those that have started doubles with each turn,

@@ -136,8 +136,9 @@ public final class ProtocolDriver {
             case Effect.SetReading(long id, boolean enabled) ->
                 applyToConnection(
                         id, connection -> connection.getChannel().config().setAutoRead(enabled));
-            case Effect.RefuseInput(long id) -> applyToConnection(id, connection -> TcpOptions.closeReceiveWindow(connection.getChannel()));
- case Effect.Close(long id) -> closeConnection(id);
+            case Effect.RefuseInput(long id) ->
+                applyToConnection(id, connection -> TcpOptions.closeReceiveWindow(connection.getChannel()));
+            case Effect.Close(long id) -> closeConnection(id);
             case Effect.Sync(long token) -> {
                 var _ = commitGate.awaitDurable().thenRun(() -> deliverInput(() -> protocol.onSynced(token)));
             }
