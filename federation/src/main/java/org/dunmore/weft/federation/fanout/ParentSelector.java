@@ -196,7 +196,7 @@ final class ParentSelector {
         return connection.wasHeardSince(now - 2 * SEARCH_POLL_MILLIS);
     }
 
-    private boolean isDemoted(Peer peer, long now) {
+    boolean isDemoted(Peer peer, long now) {
         Backoff demotion = demotions.get(peer);
         return now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
                 || (demotion != null && now < demotion.getEndMillis());

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.fanout;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import org.dunmore.weft.federation.reconcile.Dissemination;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 
 /**
@@ -21,6 +23,7 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
  */
 public final class TreeDissemination implements Dissemination {
     private final RoomReplica replica;
+    private final Scheduler scheduler;
     private final boolean metered;
     private final ParentSelector selector;
     private final PresenceMap presence;
@@ -30,6 +33,7 @@ public final class TreeDissemination implements Dissemination {
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.replica = replica;
+        scheduler = context.scheduler();
         metered = context.settings().metered();
         selector = new ParentSelector(context, peers, replica);
         ConnectionPlanner planner = peers.getPlanner();
@@ -88,11 +92,13 @@ public final class TreeDissemination implements Dissemination {
         if (child.getAddresses().isEmpty()) {
             return true;
         }
+        long now = scheduler.getNow();
+        Comparator<Peer> preference = Comparator.comparing((Peer peer) -> selector.isDemoted(peer, now))
+                .thenComparingInt(ranking::getIndex);
         return replica.getLinks().stream()
                         .noneMatch(other -> other.isEager()
-                                && !other.isSuspended()
                                 && other.getPeer().getSite().equals(child.getSite())
-                                && ranking.getIndex(other.getPeer()) < ranking.getIndex(child)
+                                && preference.compare(other.getPeer(), child) < 0
                                 && !other.getPeer().isOverdue())
                 && (getSiteRank() == 0
                         || selector.getRankInSite(child) == 0

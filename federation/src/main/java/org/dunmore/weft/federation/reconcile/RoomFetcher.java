@@ -140,7 +140,8 @@ final class RoomFetcher {
             return false;
         }
         Peer source = connection.getPeer();
-        long timeoutMillis = MAX_SOURCE_SILENCE_MILLIS + source.getMinRoundTripMillis() + connection.getCongestionMillis();
+        long timeoutMillis =
+                MAX_SOURCE_SILENCE_MILLIS + source.getMinRoundTripMillis() + connection.getCongestionMillis();
         boolean silent = source.isOverdue() || (gapReported && !connection.wasHeardSince(now - timeoutMillis));
         return silent && tree.getSiteRank() <= (source.isShared() || source.isOverdue() ? 0 : 1);
     }
