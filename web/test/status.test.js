@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { clickButton, openStatusPage, saveScreenshot, waitUntil } from "./fixture.js";
+import { clickButton, openStatusPage, saveScreenshot, WEFT_COMMAND, waitUntil } from "./fixture.js";
 import { findMessage, pages, sendText } from "./pages.js";
 
 async function readPeer({ admin_url: url, admin_token: token }) {
@@ -61,6 +62,36 @@ test("the client and the status page show a split from a NAT peer, with a start 
   cluster.runCommand("heal");
   await findMessage(page, "east road").getByText("Saved; held by all 2 servers").waitFor();
   await page.locator("#unreachable-summary").waitFor({ state: "hidden" });
+});
+
+test("after a restore an open page shows the recovery, and no longer shows a lost message as saved", async () => {
+  const { cluster } = pages;
+  const [server] = cluster.servers;
+  const runDataCommand = (name) =>
+    execFileSync(WEFT_COMMAND, [name, "backup"], { cwd: join(server.data_directory, "..") });
+  const [user, remote] = await pages.registerUsers(0, 1);
+  await user.createRoom("Restore", remote);
+  const page = await pages.openRoom(user, "Restore");
+  runDataCommand("backup");
+  await sendText(page, "replicated");
+  await findMessage(page, "replicated").getByText("Saved; held by all 2 servers").waitFor();
+  cluster.runCommand("kill", "1");
+  await sendText(page, "destroyed");
+  await findMessage(page, "destroyed").getByText("Saved; held by 1 of 2 servers").waitFor();
+
+  cluster.runCommand("kill", "0");
+  runDataCommand("restore");
+  cluster.runCommand("start", "0");
+  await page.getByText("This server lost recent data").waitFor();
+  await findMessage(page, "destroyed").waitFor({ state: "detached" });
+  await sendText(page, "reused index");
+  await findMessage(page, "reused index").getByText("Saved; held by 1 of 2 servers").waitFor();
+  const statusPage = await openStatusPage(pages.browser, server.admin_url, server.admin_token);
+  await statusPage.getByText("It is recovering from the other servers").waitFor();
+
+  cluster.runCommand("start", "1");
+  await page.getByText("This server lost recent data").waitFor({ state: "detached" });
+  await findMessage(page, "replicated").waitFor();
 });
 
 test("the progress bar follows the server's status", async () => {

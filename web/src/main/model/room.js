@@ -85,7 +85,15 @@ export class Room {
     const stateEvents = (update.invite_state ?? update.state_after)?.events ?? [];
     /** @type {MatrixEvent[]} */
     const events = update.timeline?.events ?? [];
-    if (update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
+    // Outside a window, the server repeats the full state only after it lost data. It then reuses arrival indexes.
+    const hasLostData =
+      !update.timeline?.limited &&
+      stateEvents.some((event) => event.type === "m.room.create" && this.state.getEvent(event.type));
+    if (hasLostData) {
+      this.unread = new UnreadTracker(this);
+      this.network = new RoomNetwork(this);
+    }
+    if (hasLostData || update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
       this.historyRevision++;
       this.timeline.markStale();
       this.late.markStale();
