@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PemFiles;
@@ -18,6 +19,7 @@ import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.DataVerifier;
 import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.StorageException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -124,6 +126,9 @@ abstract class DataCommand implements Callable<Integer> {
                 String message = "Restored " + verifyDirectory(staging, config);
                 try (Database database = new Database(staging)) {
                     database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
+                    if (!tryCopyDeactivations(dataDirectory, database)) {
+                        message += "; repeat each \"weft user deactivate\" that followed the backup";
+                    }
                 }
                 if (Files.exists(dataDirectory)) {
                     Database.requireUnlocked(dataDirectory);
@@ -135,6 +140,19 @@ abstract class DataCommand implements Callable<Integer> {
                 return message;
             } finally {
                 DataDirectories.deleteDirectory(staging);
+            }
+        }
+
+        /** Returns false if the data in {@code dataDirectory} is missing or damaged. */
+        private static boolean tryCopyDeactivations(Path dataDirectory, Database restored) {
+            if (!Database.hasDatabase(dataDirectory)) {
+                return false;
+            }
+            try {
+                restored.copyRows(dataDirectory, Accounts::copyDeactivations);
+                return true;
+            } catch (ConfigException | StorageException _) {
+                return false;
             }
         }
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -135,6 +136,15 @@ public final class Database implements AutoCloseable {
         OverlayStore store = new OverlayStore(this);
         new DataLoss(cause, System.currentTimeMillis()).writeTo(store);
         writeBatch(store.copyWrites(), true);
+    }
+
+    /** Durably applies the writes of {@code copier}, whose arguments are the intact store in {@code source} and this one. */
+    public void copyRows(Path source, BiConsumer<KeyValueStore, KeyValueStore> copier) {
+        try (Database sourceDatabase = openForVerification(source)) {
+            OverlayStore store = new OverlayStore(this);
+            copier.accept(new OverlayStore(sourceDatabase), store);
+            writeBatch(store.copyWrites(), true);
+        }
     }
 
     /** Returns whether {@code directory} holds a database. */

@@ -35,6 +35,20 @@ class DeactivationTest extends FederationFixture {
         assertThatThrownBy(() -> setPassword("reactivate")).hasMessageContaining("is not deactivated");
     }
 
+    @Test
+    void restoreKeepsALaterDeactivation() throws Exception {
+        addSouth();
+        String password = setPassword("reset-password");
+        JsonClient session = logIn(password);
+        runOn("south", "backup", directory.resolve("backup"));
+        runOn("south", "user", "deactivate", "bob");
+        federation.stopServer("south");
+        runOn("south", "restore", directory.resolve("backup"));
+        federation.startServer("south");
+        assertThatThrownBy(() -> session.get("/sync")).hasMessageContaining("token is not valid");
+        assertThatThrownBy(() -> logIn(password)).hasMessageContaining("password is wrong");
+    }
+
     private void inviteBob(String id) {
         alice.post("/rooms/" + id + "/invite", Map.of("user_id", "@bob:south"));
     }

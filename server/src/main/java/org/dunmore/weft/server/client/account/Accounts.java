@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -43,6 +44,18 @@ public final class Accounts {
         accounts.forEach(account -> {
             if (account.has(DEACTIVATED)) {
                 deactivatedUserIds.add(account.get("user_id").stringValue());
+            }
+        });
+        // The logins of a backup outlast copyDeactivations.
+        deactivatedUserIds.forEach(userId -> devices.deleteAllDevices(userId, null));
+    }
+
+    /** Deactivates in the store of a stopped server, {@code target}, the users who are deactivated in {@code source}. */
+    public static void copyDeactivations(KeyValueStore source, KeyValueStore target) {
+        JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
+        new JsonTable(source, Table.ACCOUNTS).forEach(account -> {
+            if (account.has(DEACTIVATED)) {
+                targetAccounts.put(account, account.get("user_id").stringValue());
             }
         });
     }
