@@ -103,7 +103,8 @@ final class PeerComparison {
     /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
     boolean isRestoring(RoomId roomId) {
         Difference difference = differences.get(roomId);
-        boolean expectsEvents = difference != null && (difference.proven || difference.awaitsProof);
+        boolean expectsEvents =
+                difference != null && (difference.proven || difference.awaitsProof) && !isRecovered(difference.listed);
         boolean expectsTags = needsTags() && completeness.wasIncomplete(roomId) && creditedRoomIds.contains(roomId);
         return awaited && (expectsEvents || expectsTags);
     }
@@ -292,6 +293,11 @@ final class PeerComparison {
         if (completeness.detectReturnedEvents(room)) {
             recovery.recordLoss(peer);
         }
+    }
+
+    /** Returns whether another member has confirmed the room, and this peer listed no further event of this server. */
+    private boolean isRecovered(ListedRoom entry) {
+        return entry.ownEventId() != null && !completeness.isUncompared(entry.roomId()) && holdsOwnEvent(entry);
     }
 
     private boolean holdsOwnEvent(ListedRoom entry) {

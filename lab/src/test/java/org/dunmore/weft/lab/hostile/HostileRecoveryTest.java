@@ -83,6 +83,29 @@ class HostileRecoveryTest {
         simulation.runUntil(simulation.getUser(1).sendMessage(roomId)::isDone, 2000, () -> "the send still waits");
     }
 
+    @Test
+    void memberThatWithholdsItsOwnEventsDelaysNoSendInARecoveredRoom() {
+        AttackFixture fixture = new AttackFixture(1, 3, List.of(new AttackFixture.Attacker(2, _ -> new Withhold(), 2)));
+        Simulation simulation = fixture.simulation;
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 200, 0);
+        SimulatedServer server = simulation.getServer(1);
+        server.kill();
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        server.start();
+        EventId eventId = simulation.awaitResult(simulation.getUser(1).sendMessage(fixture.roomId));
+        simulation.runFor(5000);
+        fixture.startAttacks();
+        simulation.runFor(1000);
+        simulation.awaitResult(simulation.getUser(2).sendMessage(fixture.roomId));
+        server.kill();
+        server.restoreDisk(snapshot);
+        server.start();
+        RoomRecovery recovery = server.getNode().getRecovery();
+
+        simulation.runUntil(() -> server.hasEvent(fixture.roomId, eventId), 10_000, () -> "the event is missing");
+        simulation.runUntil(() -> recovery.isReady(fixture.roomId), 3000, () -> "the room still waits");
+    }
+
     private static Attack dropRequests(Class<? extends Message> type) {
         return new Attack() {
             @Override
