@@ -56,7 +56,7 @@ final class SocketDial {
                 .addListener(outcome -> {
                     if (outcome.isSuccess() && channel.isActive()) {
                         result.complete(channel);
-                    } else {
+                    } else if (!result.isDone()) {
                         recordFailure(new ConnectException("cannot connect to " + remote));
                     }
                 });
