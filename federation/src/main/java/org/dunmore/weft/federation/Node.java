@@ -46,7 +46,6 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.reconcile.Replicator;
-import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.relay.Relays;
@@ -195,12 +194,12 @@ public final class Node implements Protocol, RoomGateway {
     public List<Suspension> getSuspensions() {
         return replicator.getReplicas().stream()
                 .flatMap(replica -> replica.getLinks().stream()
-                        .filter(RoomLink::isSuspended)
+                        .filter(link -> link.getState().isSuspended())
                         .map(link -> new Suspension(
                                 replica.getRoom().getId(),
                                 link.getPeer().getName(),
-                                link.getBudget().getSuspendedUntil() - scheduler.getNow(),
-                                link.getBudget().getEvidence())))
+                                link.getState().getBudget().getSuspendedUntil() - scheduler.getNow(),
+                                link.getState().getBudget().getEvidence())))
                 .toList();
     }
 

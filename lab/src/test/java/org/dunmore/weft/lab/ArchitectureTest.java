@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import com.tngtech.archunit.library.dependencies.SliceRule;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.dunmore.weft.federation.peer.Connection;
@@ -83,11 +84,23 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** A connection, its peer and its batch refer to each other. Nested classes count as part of their top-level class. */
+    /** A connection, its peer and its batch refer to each other. */
     @Test
     void peerClassesFormNoOtherCycle() {
-        String packageName = PREFIX + "federation.peer";
-        slices().assignedFrom(new SliceAssignment() {
+        createNoCycleRule(PREFIX + "federation.peer")
+                .ignoreDependency(Peer.class, Connection.class)
+                .ignoreDependency(Connection.class, SendBatch.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void reconcileClassesFormNoCycle() {
+        createNoCycleRule(PREFIX + "federation.reconcile").check(CLASSES);
+    }
+
+    /** Nested classes count as part of their top-level class. */
+    private static SliceRule createNoCycleRule(String packageName) {
+        return slices().assignedFrom(new SliceAssignment() {
                     @Override
                     public SliceIdentifier getIdentifierOf(JavaClass type) {
                         return type.getPackageName().equals(packageName)
@@ -102,10 +115,7 @@ class ArchitectureTest {
                     }
                 })
                 .should()
-                .beFreeOfCycles()
-                .ignoreDependency(Peer.class, Connection.class)
-                .ignoreDependency(Connection.class, SendBatch.class)
-                .check(CLASSES);
+                .beFreeOfCycles();
     }
 
     private static ClassesShould selectNoSimulatedClass() {

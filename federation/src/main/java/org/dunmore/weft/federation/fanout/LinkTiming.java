@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
 import org.dunmore.weft.federation.peer.PeerCounts;
-import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.LinkState;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 
@@ -39,7 +39,7 @@ final class LinkTiming {
         wanPairCount = lanSize * (roomSize - lanSize);
     }
 
-    long getAnnounceIntervalMillis(RoomLink link) {
+    long getAnnounceIntervalMillis(LinkState link) {
         boolean wan = link.getPeer().isOverWan();
         long interval = wan ? WAN_INTERVAL_MILLIS : LAN_INTERVAL_MILLIS;
         return switch (link.isEager() && !link.isSending() ? LinkMode.LAZY : link.getMode()) {

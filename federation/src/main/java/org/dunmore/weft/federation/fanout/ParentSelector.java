@@ -222,7 +222,7 @@ final class ParentSelector {
         List<Peer> usable = new ArrayList<>();
         List<Peer> failed = new ArrayList<>();
         // In a heal an overdue neighbor may only be busy. It stays the parent, and the fetch scheduler goes around it.
-        boolean replacesOverdue = !replica.isGapReported(null) && !peers.isHealing();
+        boolean replacesOverdue = !replica.isGapReported() && !peers.isHealing();
         int nearCount = 0;
         int probeCount = 0;
         for (Peer candidate : candidates) {
@@ -299,7 +299,7 @@ final class ParentSelector {
         if (preferred.equals(parent) || !preferred.isConnected()) {
             return;
         }
-        boolean idle = !replica.isGapReported(null)
+        boolean idle = !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                 && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
         if (isWorthExchanging(parent, preferred, idle, now)) {
@@ -331,7 +331,7 @@ final class ParentSelector {
                         && getRankInSite(peer) == 0)
                 .findFirst()
                 .orElse(null);
-        if (alternative == null || !current.isShared() || replica.isGapReported(null)) {
+        if (alternative == null || !current.isShared() || replica.isGapReported()) {
             lastUnsaturatedMillis = now;
             return false;
         }

@@ -52,14 +52,14 @@ final class PresenceMap {
     long updateReports(long now) {
         Map<RoomLink, Set<Integer>> currentReports = new LinkedHashMap<>();
         for (RoomLink link : replica.getLinks()) {
-            if (link.isEager() && replica.isMember(link.getPeer().getName())) {
+            if (link.getState().isEager() && replica.isMember(link.getPeer().getName())) {
                 currentReports.put(
                         link,
-                        link.isSuspended()
-                                        || !(link.isTreeEdge()
+                        link.getState().isSuspended()
+                                        || !(link.getState().isTreeEdge()
                                                 || link.getSubscription().isFetching())
                                 ? Set.of()
-                                : link.getPresence());
+                                : link.getState().getPresence());
             }
         }
         if (!currentReports.equals(reports) || !members.equals(replica.getMembers())) {

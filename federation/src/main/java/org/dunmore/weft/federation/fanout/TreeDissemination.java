@@ -8,6 +8,7 @@ import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Dissemination;
+import org.dunmore.weft.federation.reconcile.LinkState;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -48,7 +49,7 @@ public final class TreeDissemination implements Dissemination {
     public long updateLinks(long now) {
         long nextMillis = selector.updateSelection(now);
         if (!replica.isJoined()) {
-            replica.getLinks().forEach(link -> link.setOwnMode(LinkMode.NONE));
+            replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
             return nextMillis;
         }
         timing.countMembers();
@@ -67,7 +68,7 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
-    public long getAnnounceIntervalMillis(RoomLink link) {
+    public long getAnnounceIntervalMillis(LinkState link) {
         return timing.getAnnounceIntervalMillis(link);
     }
 
@@ -76,7 +77,7 @@ public final class TreeDissemination implements Dissemination {
      * site, and only one from each.
      */
     @Override
-    public boolean acceptsChild(RoomLink link) {
+    public boolean acceptsChild(LinkState link) {
         Peer child = link.getPeer();
         MemberRanking ranking = selector.getRanking();
         if (!link.isEager() || ranking.ranksAboveSelf(child)) {
@@ -96,7 +97,7 @@ public final class TreeDissemination implements Dissemination {
         Comparator<Peer> preference = Comparator.comparing((Peer peer) -> selector.isDemoted(peer, now))
                 .thenComparingInt(ranking::getIndex);
         return replica.getLinks().stream()
-                        .noneMatch(other -> other.isEager()
+                        .noneMatch(other -> other.getState().isEager()
                                 && other.getPeer().getSite().equals(child.getSite())
                                 && preference.compare(other.getPeer(), child) < 0
                                 && !other.getPeer().isOverdue())
@@ -148,8 +149,8 @@ public final class TreeDissemination implements Dissemination {
             Peer peer = link.getPeer();
             LinkMode mode = selector.getLinkMode(peer);
             boolean lazy = mode == LinkMode.NONE && (peer.equals(bridge) || contacts.isLinked(peer, now));
-            link.setOwnMode(lazy ? LinkMode.LAZY : mode);
+            link.getState().setOwnMode(lazy ? LinkMode.LAZY : mode);
         }
-        replica.getLinks().forEach(link -> link.setChildAccepted(acceptsChild(link)));
+        replica.getLinks().forEach(link -> link.getState().setChildAccepted(acceptsChild(link.getState())));
     }
 }

@@ -78,7 +78,7 @@ public final class HolderCounter {
         }
         for (RoomLink link : replica.getLinks()) {
             int remainingMillis = timeoutMillis - HOP_MILLIS - link.getPeer().getRoundTripMillis();
-            if (link.isTreeEdge() && !link.getPeer().equals(requester) && remainingMillis > 0) {
+            if (link.getState().isTreeEdge() && !link.getPeer().equals(requester) && remainingMillis > 0) {
                 CompletableFuture<List<Long>> reported = requests.sendRequest(
                                 link.getPeer(),
                                 timeoutMillis,

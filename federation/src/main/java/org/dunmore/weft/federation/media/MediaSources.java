@@ -63,8 +63,8 @@ final class MediaSources {
         int senderHash = (int) (sender.getNameHash() >>> Integer.SIZE);
         List<Peer> proxies = replica.getLinks().stream()
                 .filter(link -> sender.isUnreachable()
-                        && link.isEager()
-                        && link.getPresence().contains(senderHash))
+                        && link.getState().isEager()
+                        && link.getState().getPresence().contains(senderHash))
                 .map(RoomLink::getPeer)
                 .toList();
         return Stream.concat(

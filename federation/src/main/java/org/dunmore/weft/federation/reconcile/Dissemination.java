@@ -8,10 +8,10 @@ public interface Dissemination {
     /** Sets link modes and demands connections. Returns when to call again if nothing changes. */
     long updateLinks(long now);
 
-    long getAnnounceIntervalMillis(RoomLink link);
+    long getAnnounceIntervalMillis(LinkState link);
 
     /** Returns whether this server follows the peer of {@code link} if that asks for an eager link. */
-    boolean acceptsChild(RoomLink link);
+    boolean acceptsChild(LinkState link);
 
     /** Returns whether this server links to {@code peer} because the tree may not reach it. */
     boolean isBridge(Peer peer);

@@ -19,6 +19,9 @@ final class HashJobs {
     /** A smaller pack is hashed in less time than two thread switches take. */
     static final int MIN_EVENT_COUNT = 256;
 
+    /** The most that decoding a malformed pack can cost. */
+    static final int UNDECODED_PACK_COST = PackCodec.MAX_BYTES / 1000;
+
     private final Scheduler scheduler;
     private int jobCount;
 
@@ -76,8 +79,7 @@ final class HashJobs {
             discarded = true;
             if (done) {
                 jobCount--;
-                sender.chargeOverhead(
-                        result == null ? InboundStream.UNDECODED_PACK_COST : result.takeCost(), "unusable packs");
+                sender.chargeOverhead(result == null ? UNDECODED_PACK_COST : result.takeCost(), "unusable packs");
             }
         }
 

@@ -4,10 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.federation.admission.RateMeter;
 import org.dunmore.weft.federation.fetch.DuplicateMeter;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
@@ -18,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reassembles the packs of one subscription and imports them in order. */
 final class InboundStream implements Connection.StreamWorker, PackSource {
-    /** Smaller packs are live traffic, which says nothing about a gap. */
-    static final int MIN_GAP_PACK_BYTES = 4096;
-
-    /** The most that decoding a malformed pack can cost. */
-    static final int UNDECODED_PACK_COST = PackCodec.MAX_BYTES / 1000;
 
     private static final int STATUS_BYTES = 8;
 
@@ -30,9 +27,6 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private static final int HASHING_SLICE_EVENTS = 1360;
 
     private static final long MAX_SILENCE_MILLIS = 4000;
-
-    /** Enough to end a poll, so that sockets and other rooms are served between two slices of a costly pack. */
-    static final int BORROWED_SLICE_COST = 2000;
 
     /**
      * About three usual packs. A larger window would fill the connection's buffers ahead of other rooms' events, and be
@@ -45,6 +39,24 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int MIN_CREDIT_BYTES = MIN_WINDOW_BYTES / 3;
+
+    /** Decides whether a stream continues. Each of these calls may close it. */
+    interface Listener {
+        /** Returns whether the stream may bring a pack of {@code byteCount}, and ends it if not. */
+        boolean admitPack(int byteCount);
+
+        void recordImport(int eventCount, int byteCount, PackImport packImport);
+
+        void chargeForks(int ownForkCount, int forkTipCount);
+
+        void handleStreamStatus(Status status);
+
+        void restartStream();
+
+        void resynchronizeStream(String cause);
+
+        void recordFault(String cause);
+    }
 
     /** A whole pack, or a status if {@code status} is not null. */
     private static final class Item {
@@ -62,7 +74,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     }
 
     final int id;
-    final RoomLink link;
+    final LinkState link;
+    final Listener listener;
     final Connection connection;
     final long openedMillis;
 
@@ -71,9 +84,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     final DuplicateMeter duplicates;
 
-    private final RoomReplica replica;
+    private final LocalRoom local;
+    private final UpdateTimer timer;
     private final RoomImporter importer;
-    private final StreamTable table;
+    private final SiteMap sites;
+    private final StreamBuffers buffers;
     private final RateMeter byteRate;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
     private byte @Nullable [] resumedPrefix;
@@ -91,20 +106,27 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     InboundStream(
             int id,
-            RoomReplica replica,
-            RoomLink link,
+            LocalRoom local,
+            UpdateTimer timer,
+            RoomImporter importer,
+            SiteMap sites,
+            StreamBuffers buffers,
+            LinkState link,
+            Listener listener,
             Connection connection,
-            StreamTable table,
             byte @Nullable [] resumedPrefix) {
         this.id = id;
-        this.replica = replica;
-        importer = replica.getImporter();
+        this.local = local;
+        this.timer = timer;
+        this.importer = importer;
+        this.sites = sites;
+        this.buffers = buffers;
         this.link = link;
         this.connection = connection;
-        this.table = table;
+        this.listener = listener;
         this.resumedPrefix = resumedPrefix;
-        openedMillis = replica.getNow();
-        openedLength = replica.getRoom().getLength();
+        openedMillis = local.getNow();
+        openedLength = local.room().getLength();
         lastChunkMillis = openedMillis;
         byteRate = new RateMeter(openedMillis);
         duplicates =
@@ -129,8 +151,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             throw new MalformedDataException(
                     "chunk of " + chunk.bytes().length + " bytes is too short or exceeds its pack");
         }
-        lastChunkMillis = replica.getNow();
-        if (!link.getSubscription().admitPack(chunk.packLength())) {
+        lastChunkMillis = local.getNow();
+        if (!listener.admitPack(chunk.packLength())) {
             return;
         }
         recordProgress(chunk);
@@ -157,7 +179,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         }
         // FORBIDDEN can interrupt a pack, and another room's chunks may follow at once.
         endPartialPack();
-        lastChunkMillis = replica.getNow();
+        lastChunkMillis = local.getNow();
         enqueueItem(new Item(new byte[STATUS_BYTES], 0, status));
     }
 
@@ -174,8 +196,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             currentImport.abortImport();
         }
         importer.endAuthorization(this);
-        if (equals(table.hashingStream)) {
-            table.hashingStream = null;
+        if (equals(buffers.hashingStream)) {
+            buffers.hashingStream = null;
         }
         currentImport = null;
         return prefix;
@@ -205,7 +227,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Returns whether the bytes of a large gap are arriving, or a slow link is carrying the stream's first chunk. */
     boolean isReceivingGap() {
-        long activeSinceMillis = replica.getNow() - MAX_SILENCE_MILLIS - connection.getCongestionMillis();
+        long activeSinceMillis = local.getNow() - MAX_SILENCE_MILLIS - connection.getCongestionMillis();
         boolean receivesFrame = connection.getLastPartialFrameMillis() > activeSinceMillis;
         if (!largeGap) {
             return receivesFrame && !isCaughtUp() && link.getPeer().isOverWan();
@@ -213,15 +235,30 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return lastPackUseful && (receivesFrame || hasQueuedItems() || lastChunkMillis > activeSinceMillis);
     }
 
+    /** Returns whether the peer claims that a large gap is on its way through this stream. */
+    boolean reportsGap() {
+        return link.isCredible() && (isReceivingGap() || (link.getReportedLength() > 0 && link.isTreeEdge()));
+    }
+
+    /** Returns how many events are on their way through this stream, as the peer claims. */
+    long getReportedEventCount() {
+        if (!link.isCredible()) {
+            return 0;
+        }
+        return Math.max(
+                isProgressing() ? getPendingEventCount() : 0,
+                link.isTreeEdge() ? link.getReportedLength() - local.room().getLength() : 0);
+    }
+
     /** Returns how many events the peer has sent or promised that are not yet stored. */
-    long getPendingEventCount() {
+    private long getPendingEventCount() {
         return (long) backlogCount
                 + queuedEventCount
                 + (partialPack == null ? 0 : PackCodec.readEventCount(partialPack.getBuffer()));
     }
 
     long getBytesPerSecond() {
-        return byteRate.getRatePerSecond(replica.getNow());
+        return byteRate.getRatePerSecond(local.getNow());
     }
 
     int getBufferedBytes() {
@@ -231,9 +268,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     /** Returns the time from which this stream could have delivered an announced event. */
     long getIdleSinceMillis() {
         if (hasQueuedItems()) {
-            return replica.getNow();
+            return local.getNow();
         }
-        return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, table.getLastBulkMillis(connection));
+        return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, buffers.getLastBulkMillis(connection));
     }
 
     boolean hasQueuedItems() {
@@ -251,15 +288,15 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         PackSource authorizing = importer.getAuthorizingStream();
         if (authorizing != null && !authorizing.equals(this)) {
             // The room takes one pack at a time.
-            return authorizing.runBorrowedSlice();
+            return authorizing.runBlockingSlice();
         }
         Item item = items.element();
         if (item.status != null) {
             removeItem();
             backlogCount = 0;
             largeGap = false;
-            caughtUpMillis = replica.getNow();
-            link.getSubscription().handleStreamStatus(item.status);
+            caughtUpMillis = local.getNow();
+            listener.handleStreamStatus(item.status);
             return 1;
         }
         PackImport packImport = currentImport;
@@ -267,10 +304,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         try {
             if (packImport == null || packImport.isAborted()) {
                 importer.endAuthorization(this);
-                InboundStream hashing = table.hashingStream;
+                PackSource hashing = buffers.hashingStream;
                 HashJobs.Job job = item.job;
                 if (hashing != null && job == null && item.eventCount > HASHING_SLICE_EVENTS) {
-                    return hashing.runBorrowedSlice();
+                    return hashing.runBlockingSlice();
                 }
                 cost += item.bytes.length / 100;
                 item.job = null;
@@ -288,18 +325,18 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             removeItem();
             if (resolution == PackImport.Resolution.COMPLETE) {
                 returnCredit(item);
-                return cost + importer.finishImport(this, packImport, item.bytes);
+                return cost + finishImport(packImport, item.bytes);
             }
-            link.getSubscription().resynchronizeStream("sent events with unknown parents");
+            listener.resynchronizeStream("sent events with unknown parents");
         } catch (MalformedDataException e) {
             String cause = "sent an invalid pack: " + e.getMessage();
             if (LivePackCodec.isLivePack(item.bytes) && isCaughtUp()) {
-                link.getSubscription().resynchronizeStream(cause);
+                listener.resynchronizeStream(cause);
             } else {
-                link.getSubscription().recordFault(cause);
+                listener.recordFault(cause);
             }
         }
-        cost += packImport == null ? UNDECODED_PACK_COST : packImport.takeCost();
+        cost += packImport == null ? HashJobs.UNDECODED_PACK_COST : packImport.takeCost();
         connection.chargeOverhead(cost, "unusable packs");
         return cost;
     }
@@ -311,22 +348,22 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Charges the slice to this stream's peer. */
     @Override
-    public long runBorrowedSlice() {
-        long borrowedCost = runSlice();
-        connection.chargeInbound(borrowedCost);
-        return Math.min(borrowedCost, BORROWED_SLICE_COST);
+    public long runBlockingSlice() {
+        long sliceCost = runSlice();
+        connection.chargeInbound(sliceCost);
+        return Math.min(sliceCost, BLOCKING_SLICE_COST);
     }
 
     /** Returns whether the pack may go on to {@link RoomImporter#authorizeSlice}, which hashes any remainder. */
     private boolean hashSlice(PackImport packImport) {
-        if (table.hashingStream != null && !equals(table.hashingStream)) {
+        if (buffers.hashingStream != null && !equals(buffers.hashingStream)) {
             return true;
         }
-        table.hashingStream = null;
+        buffers.hashingStream = null;
         if (!packImport.hashEvents(HASHING_SLICE_EVENTS)) {
-            table.hashingStream = this;
+            buffers.hashingStream = this;
         }
-        return table.hashingStream == null;
+        return buffers.hashingStream == null;
     }
 
     /** Hands the next large packs to workers. Their credit returns at once, so that further packs arrive meanwhile. */
@@ -335,12 +372,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (currentImport != null) {
             queued.next();
         }
-        HashJobs jobs = table.hashJobs;
+        HashJobs jobs = buffers.hashJobs;
         for (int index = 0; queued.hasNext() && index < jobs.getMaxJobCount() && jobs.canStartJob(); index++) {
             Item item = queued.next();
             if (item.eventCount >= HashJobs.MIN_EVENT_COUNT && item.job == null && !connection.isThrottled()) {
                 item.job = jobs.startJob(
-                        replica.getRoom().getId(), item.bytes, connection, () -> connection.scheduleInbound(this));
+                        local.room().getId(), item.bytes, connection, () -> connection.scheduleInbound(this));
                 returnCredit(item);
             }
         }
@@ -350,7 +387,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         uncreditedBytes += item.credited ? 0 : item.bytes.length;
         item.credited = true;
         if (uncreditedBytes >= MIN_CREDIT_BYTES) {
-            connection.sendMessage(new Credit(replica.getRoom().getId(), id, uncreditedBytes));
+            connection.sendMessage(new Credit(local.room().getId(), id, uncreditedBytes));
             uncreditedBytes = 0;
         }
     }
@@ -360,14 +397,14 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         backlogCount = chunk.backlogCount();
         boolean hasMore = backlogCount > 0 || chunk.offset() + chunk.bytes().length < chunk.packLength();
         largeGap = hasMore
-                && (wasLargeGap || chunk.packLength() >= MIN_GAP_PACK_BYTES)
+                && (wasLargeGap || chunk.packLength() >= PackSizes.MIN_GAP_PACK_BYTES)
                 && (backlogCount > 0 || link.getPeer().isShared());
         if (largeGap != wasLargeGap) {
-            replica.wakeNow();
+            timer.wakeNow();
         }
         byteRate.addCount(chunk.bytes().length, link.getPeer().getPeriodMillis(), lastChunkMillis);
         if (largeGap) {
-            replica.getSites().recordGapBytes(link.getPeer(), chunk.bytes().length, lastChunkMillis);
+            sites.recordGapBytes(link.getPeer(), chunk.bytes().length, lastChunkMillis);
         }
     }
 
@@ -376,7 +413,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             // Refuses a prefix from which no later stream could resume.
             PackCodec.readEventCount(chunk.bytes());
         }
-        table.startReassembly(this);
+        buffers.startReassembly(connection);
         ByteWriter pack = new ByteWriter(Math.min(chunk.packLength(), 16 * PackChunk.MAX_BYTES));
         if (resumedPrefix != null && chunk.offset() > 0) {
             pack.writeBytes(resumedPrefix);
@@ -392,7 +429,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (partialPack != null) {
             addBufferedBytes(-partialPack.size());
             partialPack = null;
-            table.endReassembly(this);
+            buffers.endReassembly(connection);
         }
     }
 
@@ -418,6 +455,24 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private void addBufferedBytes(int bytes) {
         bufferedBytes += bytes;
-        table.addBufferedBytes(bytes);
+        buffers.addBufferedBytes(bytes);
+    }
+
+    /** Stores an authorized pack, and returns the cost. */
+    private long finishImport(PackImport packImport, byte[] bytes) {
+        importer.endAuthorization(this);
+        LogRange range = local.sendLimit().commitImport(packImport);
+        int eventCount = PackCodec.readEventCount(bytes);
+        link.sender.recordReceived(range, packImport.getDuplicatePositions());
+        listener.recordImport(eventCount, bytes.length, packImport);
+
+        importer.prepareForwarding(packImport, range, bytes);
+        listener.chargeForks(importer.getOwnForkCount(), packImport.getForkTipCount());
+        long cost = packImport.takeCost();
+        importer.recordImportCost(connection, cost);
+        if (packImport.getNewCount() < eventCount) {
+            connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
+        }
+        return cost;
     }
 }

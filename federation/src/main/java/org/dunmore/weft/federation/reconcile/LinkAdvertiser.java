@@ -25,8 +25,11 @@ final class LinkAdvertiser {
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
 
-    private final RoomReplica replica;
-    private final RoomLink link;
+    private final LocalRoom local;
+    private final InboundStreams inboundStreams;
+    private final Dissemination dissemination;
+    private final LoadBudgets loadBudgets;
+    private final LinkState link;
     private final RoomId roomId;
     private final Peer peer;
     private Set<Integer> ownPresence = Set.of();
@@ -45,10 +48,18 @@ final class LinkAdvertiser {
     private boolean announcedAllTips;
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
-    LinkAdvertiser(RoomReplica replica, RoomLink link) {
-        this.replica = replica;
+    LinkAdvertiser(
+            LocalRoom local,
+            InboundStreams inboundStreams,
+            Dissemination dissemination,
+            LoadBudgets loadBudgets,
+            LinkState link) {
+        this.local = local;
+        this.inboundStreams = inboundStreams;
+        this.dissemination = dissemination;
+        this.loadBudgets = loadBudgets;
         this.link = link;
-        roomId = replica.getRoom().getId();
+        roomId = local.room().getId();
         peer = link.getPeer();
     }
 
@@ -67,7 +78,7 @@ final class LinkAdvertiser {
     /** Sends changed presence, backlog and tips, and returns when to call again. */
     long sendReports(Connection connection, long now) {
         // A removed peer that kept its last report would not look for a member that can show it the removal.
-        Set<Integer> presence = link.isEager() && replica.isMember(peer.getName()) ? ownPresence : Set.of();
+        Set<Integer> presence = link.isEager() && local.isMember(peer.getName()) ? ownPresence : Set.of();
         if (!presence.equals(sentPresence)) {
             sentPresence = presence;
             connection.sendMessage(new Presence(
@@ -78,15 +89,15 @@ final class LinkAdvertiser {
 
     /** Tells a peer that sends duplicates what this server holds by now, so that its stream skips ahead. */
     void reportDuplicates(Connection connection, long now) {
-        if (now - lastDuplicateReportMillis >= peer.getPeriodMillis() / 2 && replica.isMember(peer.getName())) {
+        if (now - lastDuplicateReportMillis >= peer.getPeriodMillis() / 2 && local.isMember(peer.getName())) {
             lastDuplicateReportMillis = now;
             sendAnnouncement(connection, true, 0, now);
         }
     }
 
     private long reportBacklog(Connection connection, long now) {
-        boolean expectsGap = link.isEager() && replica.isMember(peer.getName()) && replica.isGapReported(link);
-        int expectedLength = expectsGap ? replica.getRoom().getLength() + replica.getPendingEventCount(link) : 0;
+        boolean expectsGap = link.isEager() && local.isMember(peer.getName()) && inboundStreams.isGapReported(link);
+        int expectedLength = expectsGap ? local.room().getLength() + inboundStreams.getPendingEventCount(link) : 0;
         if (expectedLength == sentExpectedLength) {
             return Scheduler.NEVER;
         }
@@ -105,26 +116,26 @@ final class LinkAdvertiser {
     /** A tree's own links must reveal a withheld event soon, even on a link that an attacker fills. */
     private long getCongestionDelayMillis(Connection current) {
         long delay = CONGESTED_ANNOUNCE_FACTOR * current.getCongestionMillis();
-        return link.getMode() == LinkMode.NONE || replica.isGapReported(null)
+        return link.getMode() == LinkMode.NONE || inboundStreams.isGapReported(null)
                 ? delay
                 : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS);
     }
 
     private long announceTips(Connection current, long now) {
-        Room room = replica.getRoom();
+        Room room = local.room();
         boolean changed = announcedLength != room.getLength();
         boolean largeGrowth = link.getMode() != LinkMode.NONE && GapSize.isLarge(room, linkedLength);
-        if ((!changed && announcedAllTips && !largeGrowth) || !replica.isMember(peer.getName())) {
+        if ((!changed && announcedAllTips && !largeGrowth) || !local.isMember(peer.getName())) {
             return Scheduler.NEVER;
         }
         int growth = room.getLength() - linkedLength;
-        long interval = replica.getDissemination().getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
+        long interval = dissemination.getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
         if (largeGrowth && growth >= 2 * announcedGrowth && peer.isShared() && !link.isSending()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
             interval = 0;
         }
         long dueMillis = lastAnnounceMillis + interval;
-        if (link.getMode() == LinkMode.NONE && peer.isOverWan() && replica.isJoined()) {
+        if (link.getMode() == LinkMode.NONE && peer.isOverWan() && local.isJoined()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
         }
@@ -132,9 +143,7 @@ final class LinkAdvertiser {
             return dueMillis;
         }
         long slowDueMillis = lastAnnounceMillis + LoadBudgets.SLOW_ANNOUNCE_FACTOR * interval;
-        if (link.getMode() == LinkMode.LAZY
-                && now < slowDueMillis
-                && !replica.getLoadBudgets().tryAcquireAnnouncement(now)) {
+        if (link.getMode() == LinkMode.LAZY && now < slowDueMillis && !loadBudgets.tryAcquireAnnouncement(now)) {
             return slowDueMillis;
         }
         // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
@@ -147,7 +156,7 @@ final class LinkAdvertiser {
     }
 
     private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {
-        Room room = replica.getRoom();
+        Room room = local.room();
         int growth = room.getLength() - announcedLength;
         List<EventId> tips = new ArrayList<>(
                 room.getChains().getTips().stream().map(Branch::getHeadId).toList());

@@ -29,8 +29,8 @@ public final class OfflinePackExport {
 
     private OfflinePackExport(RoomReplica replica, EventSet held, List<Head> heads, @Nullable EventSet permitted) {
         room = replica.getRoom();
-        packs = replica.getPacks();
-        limit = replica.getSendLimit().getSendableLength();
+        packs = replica.getLocalRoom().packs();
+        limit = replica.getLocalRoom().sendLimit().getSendableLength();
         cursor = held.findFirstGapBound();
         this.held = held;
         this.permitted = permitted;
@@ -53,7 +53,8 @@ public final class OfflinePackExport {
             return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
         }
         int removalPosition = rights.findRemovalPosition(serverName);
-        if (removalPosition < 0 || removalPosition >= replica.getSendLimit().getSendableLength()) {
+        if (removalPosition < 0
+                || removalPosition >= replica.getLocalRoom().sendLimit().getSendableLength()) {
             return null;
         }
         EventSet held = computeHeldEvents(room, peerHeads, heldPositions);
@@ -93,8 +94,8 @@ public final class OfflinePackExport {
                 room,
                 cursor,
                 packs.findNextPackStart(cursor, limit),
-                OutboundStream.MAX_TARGET_COUNT,
-                OutboundStream.MAX_TARGET_COUNT * OutboundStream.MAX_MEAN_CONTENT_BYTES,
+                PackSizes.MAX_TARGET_COUNT,
+                PackSizes.MAX_TARGET_COUNT * PackSizes.MAX_MEAN_CONTENT_BYTES,
                 event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
         cursor = result.endPosition();
         Pack pack = result.pack();
@@ -108,7 +109,8 @@ public final class OfflinePackExport {
                 .getCurrentState()
                 .forEach(event -> invited[0] |= event.getMembership() == Membership.INVITE
                         && Identifiers.isUserOfServer(event.getStateKey(), serverName)
-                        && Identifiers.isUserOfServer(event.getSender(), replica.getServerName()));
+                        && Identifiers.isUserOfServer(
+                                event.getSender(), replica.getLocalRoom().getServerName()));
         return invited[0];
     }
 

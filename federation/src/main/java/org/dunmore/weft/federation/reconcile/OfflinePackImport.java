@@ -32,7 +32,7 @@ public final class OfflinePackImport implements PackSource {
         }
         PackSource authorizing = importer.getAuthorizingStream();
         if (authorizing != null && !equals(authorizing)) {
-            authorizing.runBorrowedSlice();
+            authorizing.runBlockingSlice();
             return true;
         }
         try {
@@ -60,9 +60,9 @@ public final class OfflinePackImport implements PackSource {
     }
 
     @Override
-    public long runBorrowedSlice() {
+    public long runBlockingSlice() {
         runSlice();
-        return InboundStream.BORROWED_SLICE_COST;
+        return BLOCKING_SLICE_COST;
     }
 
     private void advanceImport() {
@@ -79,7 +79,8 @@ public final class OfflinePackImport implements PackSource {
                 && packImport.hashEvents(HASHING_SLICE_EVENTS)
                 && importer.authorizeSlice(this, packImport)) {
             importer.endAuthorization(this);
-            importer.prepareForwarding(packImport, replica.getSendLimit().commitImport(packImport), bytes);
+            importer.prepareForwarding(
+                    packImport, replica.getLocalRoom().sendLimit().commitImport(packImport), bytes);
             newCount = packImport.getNewCount();
             done = true;
         }

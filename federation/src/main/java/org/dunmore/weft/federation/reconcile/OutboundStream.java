@@ -12,6 +12,8 @@ import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.admission.ServingGuard;
+import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
@@ -27,17 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a peer the part of a room's log that it lacks, and then each new event. Live and bulk share this code. */
 final class OutboundStream implements Connection.StreamWorker {
-    static final int MAX_TARGET_COUNT = 4096;
-    static final int MIN_TARGET_COUNT = 256;
 
     /** The time that a pack should take on a slow link. Longer packs compress better, but are stored later. */
     private static final double PACK_SECONDS = 1.25;
 
-    /** Larger events do not lower the count of a pack, because {@link #MAX_MEAN_CONTENT_BYTES} ends it. */
+    /** Larger events do not lower the count of a pack, because {@link PackSizes#MAX_MEAN_CONTENT_BYTES} ends it. */
     private static final int MAX_TYPICAL_EVENT_BYTES = 64;
-
-    /** Larger events end a pack early: the receiver's neighbors see no progress until the whole pack has arrived. */
-    static final int MAX_MEAN_CONTENT_BYTES = 192;
 
     /** While another room's pack is in chunks, a stream with more events than this waits and holds no pack in memory. */
     private static final int MAX_INTERLEAVED_EVENT_COUNT = 64;
@@ -46,9 +43,12 @@ final class OutboundStream implements Connection.StreamWorker {
     private static final int BUILT_EVENT_COST = 2;
     private static final int CHUNK_COST = 30;
 
-    private final RoomReplica replica;
+    private final LocalRoom local;
+    private final FetchScheduler fetchScheduler;
+    private final PackCompactor compactor;
+    private final RemovalNotice removalNotice;
+    private final ServingGuard servingGuard;
     private final Room room;
-    private final RoomLink link;
     private final Connection connection;
     private final Subscribe request;
     private final PeerHoldings holdings;
@@ -79,23 +79,29 @@ final class OutboundStream implements Connection.StreamWorker {
     private boolean closed;
 
     OutboundStream(
-            RoomReplica replica,
-            RoomLink link,
+            LocalRoom local,
+            FetchScheduler fetchScheduler,
+            PackCompactor compactor,
+            RemovalNotice removalNotice,
+            ServingGuard servingGuard,
             Connection connection,
             Subscribe request,
             PeerHoldings holdings,
             long startMillis) {
         this.startMillis = startMillis;
-        this.replica = replica;
-        this.room = replica.getRoom();
-        this.link = link;
+        this.local = local;
+        this.fetchScheduler = fetchScheduler;
+        this.compactor = compactor;
+        this.removalNotice = removalNotice;
+        this.servingGuard = servingGuard;
+        this.room = local.room();
         this.connection = connection;
         this.request = request;
         this.holdings = holdings;
         requestedLength = room.getLength();
         resumePoint = request.resumePoint();
         creditBytes = request.creditBytes();
-        targetCount = connection.getPeer().isShared() ? MIN_TARGET_COUNT : MAX_TARGET_COUNT;
+        targetCount = connection.getPeer().isShared() ? PackSizes.MIN_TARGET_COUNT : PackSizes.MAX_TARGET_COUNT;
     }
 
     /** Records that the peer holds {@code range} and {@code otherPositions}. */
@@ -126,7 +132,7 @@ final class OutboundStream implements Connection.StreamWorker {
         if (caughtUp
                 && pendingPack == null
                 && !GapSize.isLarge(room, cursor)
-                && replica.getNow() - replica.getLastBulkMillis()
+                && local.getNow() - fetchScheduler.getLastGapPackMillis()
                         > connection.getPeer().getPeriodMillis()) {
             connection.getBatch().addStream(this);
         } else {
@@ -148,9 +154,9 @@ final class OutboundStream implements Connection.StreamWorker {
     public boolean hasWork() {
         return !closed
                 && !compacting
-                && replica.getNow() >= startMillis
+                && local.getNow() >= startMillis
                 && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
-                && replica.getRights().isCurrentFor(connection.getPeer().getName());
+                && local.rights().isCurrentFor(connection.getPeer().getName());
     }
 
     @Override
@@ -185,7 +191,7 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     private boolean hasStaleRights() {
-        return rightsVersion != replica.getRights().getVersion() || noticePosition != link.removalNotice.getPosition();
+        return rightsVersion != local.rights().getVersion() || noticePosition != removalNotice.getPosition();
     }
 
     private boolean canServe() {
@@ -194,24 +200,23 @@ final class OutboundStream implements Connection.StreamWorker {
 
     /** A following stream without rights stays silent: the join that grants them may be on its way. */
     private boolean isStatusDue() {
-        return !caughtUp
-                && (request.follow() ? canServe() : replica.getSendLimit().getSendableLength() >= requestedLength);
+        return !caughtUp && (request.follow() ? canServe() : local.sendLimit().getSendableLength() >= requestedLength);
     }
 
     private int getLimit() {
         return mayRead || (removalPast != null && cursor <= removalPositions[removalPositions.length - 1])
-                ? replica.getSendLimit().getSendableLength()
+                ? local.sendLimit().getSendableLength()
                 : 0;
     }
 
     private long updateRights() {
-        ReadRights rights = replica.getRights();
+        ReadRights rights = local.rights();
         boolean firstCheck = rightsVersion < 0;
         boolean couldRead = mayRead;
         rightsVersion = rights.getVersion();
         String serverName = connection.getPeer().getName();
         mayRead = rights.isJoined(serverName) || rights.mayJoin(serverName, request.joiningUser());
-        noticePosition = link.removalNotice.getPosition();
+        noticePosition = removalNotice.getPosition();
         int[] formerPositions = removalPositions;
         removalPositions = mayRead || !request.joiningUser().isEmpty()
                 ? new int[0]
@@ -242,7 +247,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private long preparePack() {
         EventSet held = holdings.getEvents();
         int limit = getLimit();
-        PackStore packs = replica.getPacks();
+        PackStore packs = local.packs();
         EncodedPack stored = packs.findStoredPack(cursor);
         if (stored != null && stored.range().isSubsetOf(held)) {
             cursor = stored.range().getEndPosition();
@@ -286,13 +291,8 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Starts to send {@code pack}, after a worker has shortened it if the link is slow. Returns the cost. */
     private long encodeForLink(byte[] pack, int limit) {
         Coding coding = connection.getPeer().isOverWan()
-                ? replica.getLoadBudgets()
-                        .packCompactor
-                        .selectCoding(
-                                pack,
-                                connection.getWriteRate(),
-                                creditBytes > request.creditBytes() / 2,
-                                replica.getNow())
+                ? compactor.selectCoding(
+                        pack, connection.getWriteRate(), creditBytes > request.creditBytes() / 2, local.getNow())
                 : Coding.STORED;
         if (coding == Coding.STORED) {
             startPack(pack, limit);
@@ -304,21 +304,24 @@ final class OutboundStream implements Connection.StreamWorker {
         connection.tryStartChunking(this);
         ResumePoint point = resumePoint;
         AtomicReference<byte[]> result = new AtomicReference<>(pack);
-        replica.getScheduler().emitEffect(new Effect.Compute(() -> result.set(coding.encodePack(pack, point)), () -> {
-            compacting = false;
-            if (!closed) {
-                startPack(requireNonNull(result.get()), limit);
-                scheduleWork();
-            }
-        }));
+        local.context()
+                .scheduler()
+                .emitEffect(new Effect.Compute(() -> result.set(coding.encodePack(pack, point)), () -> {
+                    compacting = false;
+                    if (!closed) {
+                        startPack(requireNonNull(result.get()), limit);
+                        scheduleWork();
+                    }
+                }));
         return coding.getCost(pack);
     }
 
     private boolean canReuse(EncodedPack pack, EventSet held, int limit) {
         LogRange range = pack.range();
         boolean tooLarge = pack.divisible()
-                && (range.getEventCount() > 2 * targetCount || pack.byteCount() > targetCount * MAX_MEAN_CONTENT_BYTES);
-        boolean tooSmall = range.getEndPosition() < limit && range.getEventCount() < MIN_TARGET_COUNT;
+                && (range.getEventCount() > 2 * targetCount
+                        || pack.byteCount() > targetCount * PackSizes.MAX_MEAN_CONTENT_BYTES);
+        boolean tooSmall = range.getEndPosition() < limit && range.getEventCount() < PackSizes.MIN_TARGET_COUNT;
         return mayRead && range.getEndPosition() <= limit && !tooLarge && !tooSmall && !range.intersects(held);
     }
 
@@ -329,7 +332,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 cursor,
                 limit,
                 count,
-                resumePoint == null ? count * MAX_MEAN_CONTENT_BYTES : Integer.MAX_VALUE,
+                resumePoint == null ? count * PackSizes.MAX_MEAN_CONTENT_BYTES : Integer.MAX_VALUE,
                 event -> held.contains(event) || (permitted != null && !permitted.contains(event)));
         Pack pack = result.pack();
         if (pack != null && permitted != null && !pack.hasCoveringSignatures()) {
@@ -342,7 +345,7 @@ final class OutboundStream implements Connection.StreamWorker {
             pendingPack = PackCodec.encode(pack);
             if (pack.entries().size() == result.endPosition() - cursor) {
                 LogRange range = LogRange.scanRows(room, cursor, result.endPosition());
-                replica.getPacks().cachePack(new EncodedPack(range, true, pendingPack));
+                local.packs().cachePack(new EncodedPack(range, true, pendingPack));
             }
         }
         cursor = result.endPosition();
@@ -356,12 +359,13 @@ final class OutboundStream implements Connection.StreamWorker {
         pendingOffset = resumePoint != null && resumePoint.isPrefixOf(bytes) ? resumePoint.length() : 0;
         resumePoint = null;
         pendingBacklogCount = cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0;
-        link.servingGuard.recordPack(eventCount, bytes.length - pendingOffset, replica.getNow());
+        servingGuard.recordPack(eventCount, bytes.length - pendingOffset, local.getNow());
         double eventBytes = Math.min((double) bytes.length / eventCount, MAX_TYPICAL_EVENT_BYTES);
         int maxCount = connection.getPeer().isShared()
                 ? (int) (PACK_SECONDS * connection.getWriteRate() / eventBytes)
-                : MAX_TARGET_COUNT;
-        targetCount = Math.clamp(Math.min(4 * targetCount, maxCount), MIN_TARGET_COUNT, MAX_TARGET_COUNT);
+                : PackSizes.MAX_TARGET_COUNT;
+        targetCount =
+                Math.clamp(Math.min(4 * targetCount, maxCount), PackSizes.MIN_TARGET_COUNT, PackSizes.MAX_TARGET_COUNT);
     }
 
     private long sendChunk(byte[] bytes) {

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.DensePacks;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.PackCodec;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses how much CPU a server spends to shorten a pack for a slow link. See journal/slow-links.md. */
 final class PackCompactor {
     /** Smaller packs gain little. */
-    private static final int MIN_EVENT_COUNT = OutboundStream.MIN_TARGET_COUNT;
+    private static final int MIN_EVENT_COUNT = PackSizes.MIN_TARGET_COUNT;
 
     /** At this many bytes a second, dense packs take a quarter of the sender's core and a fifth of the receiver's. */
     private static final int MAX_DENSE_RATE = 500_000;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * never overlap, but have short ranges between them. All other packs are only in a cache that the rooms share.
  */
 final class PackStore {
-    private static final int BUILT_EVENT_COUNT = OutboundStream.MAX_TARGET_COUNT;
+    private static final int BUILT_EVENT_COUNT = PackSizes.MAX_TARGET_COUNT;
 
     // Smaller packs compress less and carry more signatures for each event, so their events are encoded again.
     private static final int MIN_RECEIVED_EVENT_COUNT = BUILT_EVENT_COUNT / 2;
@@ -123,7 +123,7 @@ final class PackStore {
             storePack(pack, Arrays.copyOf(bytes, bytes.length - storedSuffixLength));
             return;
         }
-        if (range.getEventCount() >= OutboundStream.MIN_TARGET_COUNT) {
+        if (range.getEventCount() >= PackSizes.MIN_TARGET_COUNT) {
             relayedPackStarts.add(range.getStartPosition());
             if (relayedPackStarts.size() > MAX_RELAYED_PACK_STARTS) {
                 relayedPackStarts.pollFirst();
@@ -135,7 +135,7 @@ final class PackStore {
     /** A stream reuses a small pack only if it ends the log, so a later one evicts it before the collector promotes it. */
     void cachePack(EncodedPack pack) {
         LogRange range = pack.range();
-        if (range.getEventCount() < OutboundStream.MIN_TARGET_COUNT) {
+        if (range.getEventCount() < PackSizes.MIN_TARGET_COUNT) {
             if (range.getEndPosition() < smallPackEndPosition) {
                 return;
             }
@@ -171,7 +171,7 @@ final class PackStore {
                     storedEndPosition,
                     buildLimit.getAsInt(),
                     BUILT_EVENT_COUNT,
-                    BUILT_EVENT_COUNT * OutboundStream.MAX_MEAN_CONTENT_BYTES,
+                    BUILT_EVENT_COUNT * PackSizes.MAX_MEAN_CONTENT_BYTES,
                     _ -> false);
         }
         scheduleBuild();

@@ -16,7 +16,8 @@ import org.dunmore.weft.federation.wire.Message.RemovalHint;
  * removed anybody.
  */
 final class RemovalNotice {
-    private final RoomReplica replica;
+    private final LocalRoom local;
+    private final RoomImporter importer;
     private final Room room;
     private final String serverName;
 
@@ -27,10 +28,11 @@ final class RemovalNotice {
     private int checkedLength = -1;
     private int position = -1;
 
-    RemovalNotice(RoomReplica replica, String serverName) {
-        this.replica = replica;
+    RemovalNotice(LocalRoom local, RoomImporter importer, String serverName) {
+        this.local = local;
+        this.importer = importer;
         this.serverName = serverName;
-        room = replica.getRoom();
+        room = local.room();
     }
 
     /** Returns the position of the event that was last announced to the peer as its removal, or -1. */
@@ -50,11 +52,11 @@ final class RemovalNotice {
 
     /** Examines each announcement of a peer that is not joined once, as soon as this server holds its tips. */
     void examineTips(Connection connection) {
-        if (replica.isMember(serverName)) {
+        if (local.isMember(serverName)) {
             position = -1;
             return;
         }
-        while (replica.getImporter().getAuthorizingStream() == null
+        while (importer.getAuthorizingStream() == null
                 && !connection.isThrottled()
                 && selectTips()
                 && checkedLength != room.getLength()) {

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -32,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of all rooms, and the routing of peers' messages to them. */
 public final class Replicator {
-    /** The limit on the parts of packs that all rooms together keep for resumption. It exceeds the largest pack. */
-    private static final int PARTIAL_PACK_CACHE_BYTES = 7 << 20;
-
-    private static final int PACK_CACHE_BYTES = 2 << 20;
-
     /** How long a room without events is kept for a fetch to start. */
     private static final long EMPTY_ROOM_MILLIS = 30_000;
 
@@ -45,10 +39,7 @@ public final class Replicator {
     private final Function<RoomReplica, Dissemination> disseminationFactory;
     private final Consumer<RoomReplica> joinListener;
     private final Predicate<RoomId> authoringGate;
-    private final StreamTable streams;
-    private final LoadBudgets loadBudgets = new LoadBudgets();
-    private final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
-    private final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
+    private final SharedResources shared;
     private final Map<RoomId, RoomReplica> replicas = new LinkedHashMap<>();
     private final Set<RoomReplica> appendedReplicas = new LinkedHashSet<>();
     private final Map<RoomId, Long> fetchDeadlines = new HashMap<>();
@@ -67,7 +58,7 @@ public final class Replicator {
         this.peers = peers;
         this.disseminationFactory = disseminationFactory;
         this.joinListener = joinListener;
-        streams = new StreamTable(context.scheduler());
+        shared = new SharedResources(context.scheduler());
         context.rooms().getRooms().forEach(room -> addReplica(room, room.getLength()));
         context.rooms().addAppendListener(this::handleAppended);
     }
@@ -94,7 +85,7 @@ public final class Replicator {
 
     /** Returns when part of a large gap last arrived in any room. */
     public long getLastBulkMillis() {
-        return streams.lastGapPackMillis;
+        return shared.lastGapPackMillis;
     }
 
     public void publishAppended() {
@@ -114,12 +105,12 @@ public final class Replicator {
     }
 
     public void handleDisconnected(Connection connection) {
-        streams.removeConnection(connection);
+        shared.streams.buffers.removeConnection(connection);
         handlePeerChanged(connection.getPeer());
     }
 
     public boolean routeStreamMessage(Connection connection, Message message) {
-        return streams.routeMessage(connection, message);
+        return shared.streams.routeMessage(connection, message);
     }
 
     /** Handles a message for a room's link with the sender, and returns the cost. */
@@ -139,50 +130,6 @@ public final class Replicator {
         return 20;
     }
 
-    PeerManager getPeers() {
-        return peers;
-    }
-
-    StreamTable getStreams() {
-        return streams;
-    }
-
-    LoadBudgets getLoadBudgets() {
-        return loadBudgets;
-    }
-
-    SizedCache<EncodedPack> getPackCache() {
-        return packCache;
-    }
-
-    SizedCache<byte[]> getPartialPacks() {
-        return partialPacks;
-    }
-
-    Dissemination createDissemination(RoomReplica replica) {
-        return disseminationFactory.apply(replica);
-    }
-
-    void notifyJoinChanged(RoomReplica replica) {
-        joinListener.accept(replica);
-    }
-
-    boolean mayAuthor(Room room) {
-        return authoringGate.test(room.getId());
-    }
-
-    boolean discardIfUnused(RoomReplica emptyReplica) {
-        if (fetchDeadlines.getOrDefault(emptyReplica.getRoom().getId(), 0L)
-                        > context.scheduler().getNow()
-                || emptyReplica.isReceiving()) {
-            return false;
-        }
-        if (replicas.remove(emptyReplica.getRoom().getId(), emptyReplica)) {
-            context.rooms().closeIfEmpty(emptyReplica.getRoom());
-        }
-        return true;
-    }
-
     private void removeFinishedFetches() {
         long now = context.scheduler().getNow();
         fetchDeadlines.entrySet().removeIf(fetch -> {
@@ -197,14 +144,44 @@ public final class Replicator {
         if (replica == null) {
             replica = addReplica(room, 0);
         }
-        replica.getSendLimit().handleAppended();
+        replica.getLocalRoom().sendLimit().handleAppended();
         appendedReplicas.add(replica);
         lastAppendMillis = context.scheduler().getNow();
     }
 
     private RoomReplica addReplica(Room room, int durableLength) {
-        RoomReplica replica = new RoomReplica(this, context, room, durableLength);
+        RoomReplica replica = new RoomReplica(new ReplicaOwner(), context, peers, shared, room, durableLength);
         replicas.put(room.getId(), replica);
         return replica;
+    }
+
+    private final class ReplicaOwner implements RoomReplica.Owner {
+        @Override
+        public Dissemination createDissemination(RoomReplica replica) {
+            return disseminationFactory.apply(replica);
+        }
+
+        @Override
+        public boolean mayAuthor(Room room) {
+            return authoringGate.test(room.getId());
+        }
+
+        @Override
+        public void notifyJoinChanged(RoomReplica replica) {
+            joinListener.accept(replica);
+        }
+
+        @Override
+        public boolean discardIfUnused(RoomReplica emptyReplica) {
+            if (fetchDeadlines.getOrDefault(emptyReplica.getRoom().getId(), 0L)
+                            > context.scheduler().getNow()
+                    || emptyReplica.isReceiving()) {
+                return false;
+            }
+            if (replicas.remove(emptyReplica.getRoom().getId(), emptyReplica)) {
+                context.rooms().closeIfEmpty(emptyReplica.getRoom());
+            }
+            return true;
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
@@ -19,24 +20,31 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the {@link FetchScheduler} the links whose announced events are missing, and applies the outcome of trials. */
-final class RoomFetcher {
+final class RoomFetcher implements Subscription.Listener {
     private static final int IDLE_STREAM_PERIODS = 5;
-    private static final long MAX_SOURCE_SILENCE_MILLIS = 3 * RoomReplica.BUSY_INTERVAL_MILLIS;
+    private static final long MAX_SOURCE_SILENCE_MILLIS = 3 * UpdateTimer.BUSY_INTERVAL_MILLIS;
 
-    private final FetchScheduler scheduler = new FetchScheduler();
+    private final FetchScheduler scheduler;
     private final Dissemination tree;
     private final ReadRights rights;
     private final LoadBudgets loadBudgets;
+    private final InboundStreams streams;
+    private final Map<Peer, RoomLink> linksByPeer;
     private @Nullable Peer lastGapSource;
 
-    RoomFetcher(Dissemination tree, ReadRights rights, LoadBudgets loadBudgets) {
+    RoomFetcher(
+            FetchScheduler scheduler,
+            Dissemination tree,
+            ReadRights rights,
+            LoadBudgets loadBudgets,
+            InboundStreams streams,
+            Map<Peer, RoomLink> linksByPeer) {
+        this.scheduler = scheduler;
+        this.streams = streams;
+        this.linksByPeer = linksByPeer;
         this.tree = tree;
         this.rights = rights;
         this.loadBudgets = loadBudgets;
-    }
-
-    FetchScheduler getScheduler() {
-        return scheduler;
     }
 
     /** Starts the trials that are due, and returns whether any announced event is still missing. */
@@ -45,10 +53,10 @@ final class RoomFetcher {
         List<Candidate> candidates = new ArrayList<>();
         boolean anyMissing = false;
         for (RoomLink link : links) {
-            Connection connection = link.getConnection();
+            Connection connection = link.getState().getConnection();
             long missingSinceMillis =
                     connection == null ? Scheduler.NEVER : findMissingSinceMillis(link, connection, now);
-            if (missingSinceMillis == Scheduler.NEVER || link.isSuspended()) {
+            if (missingSinceMillis == Scheduler.NEVER || link.getState().isSuspended()) {
                 continue;
             }
             anyMissing = true;
@@ -86,24 +94,32 @@ final class RoomFetcher {
         return anyMissing;
     }
 
-    /** Records a large pack with new events, and ends the trials that assumed that {@code source} had stalled. */
-    void handleGapPack(RoomLink source, Collection<InboundStream> streams, long now) {
-        scheduler.recordGapPack(now);
-        lastGapSource = source.getPeer();
-        for (InboundStream stream : List.copyOf(streams)) {
-            FetchSource other = stream.link.getSubscription().source;
-            if (!stream.link.equals(source)
+    /** Records a large pack with new events, and ends the trials that assumed that {@code peer} had stalled. */
+    @Override
+    public void handleGapPack(Peer peer, int eventBytes, long now) {
+        scheduler.setEventBytes(eventBytes);
+        if (!streams.isGapReported(null) && !streams.hasQueuedPacks()) {
+            return;
+        }
+        streams.recordGapPack(now);
+        lastGapSource = peer;
+        for (InboundStream stream : streams.listStreams()) {
+            Subscription subscription = getLink(stream.link.getPeer()).getSubscription();
+            FetchSource other = subscription.source;
+            if (!stream.link.getPeer().equals(peer)
                     && stream.link.getPeer().isShared()
                     && other.isOnTrial()
                     && other.getReason() == FetchReason.STALLED_SOURCE
                     && other.hasProgressed(now)) {
-                stream.link.getSubscription().yieldStream();
+                subscription.yieldStream();
             }
         }
     }
 
-    /** Ends the streams that claim a gap and have let {@code winner} deliver it, and reports the tree's failure. */
-    void handleWonTrial(RoomLink winner, Collection<RoomLink> links) {
+    /** Ends the streams that claim a gap and have let {@code peer} deliver it, and reports the tree's failure. */
+    @Override
+    public void handleWonTrial(Peer peer) {
+        RoomLink winner = getLink(peer);
         FetchReason reason = winner.getSubscription().source.getReason();
         if (reason != FetchReason.STALLED_SOURCE && reason != FetchReason.SLOW_SOURCE) {
             return;
@@ -114,12 +130,12 @@ final class RoomFetcher {
                 || !winner.getSubscription().source.hasTarget()) {
             tree.recordLateTree(winner.getPeer());
         }
-        for (RoomLink link : links) {
+        for (RoomLink link : linksByPeer.values()) {
             InboundStream stream = link.getSubscription().getInbound();
             if (stream != null
                     && stream.isReceivingGap()
                     && !link.equals(winner)
-                    && winner.reportsGap()
+                    && winner.getSubscription().reportsGap()
                     && link.getPeer().isShared()
                     && link.getPeer().getSite().equals(winner.getPeer().getSite())) {
                 link.getSubscription().yieldStream();
@@ -127,10 +143,15 @@ final class RoomFetcher {
         }
     }
 
-    void handleDuplicates(FetchSource source, long now) {
+    @Override
+    public void handleDuplicates(FetchSource source, long now) {
         if (source.getLossCount() == 0 && source.getReason() == FetchReason.STALLED_SOURCE) {
             loadBudgets.recordOvertakenStream(now);
         }
+    }
+
+    private RoomLink getLink(Peer peer) {
+        return requireNonNull(linksByPeer.get(peer));
     }
 
     /** The source of a gap is pinged whenever it pauses. Only its successor acts on its silence. */
@@ -149,7 +170,7 @@ final class RoomFetcher {
     private long findMissingSinceMillis(RoomLink link, Connection connection, long now) {
         long lookupDelayMillis =
                 getRelation(link) == Relation.OFFER ? 0 : link.getPeer().getPeriodMillis();
-        return link.announcedTips.getMissingSinceMillis(now, lookupDelayMillis, connection);
+        return link.getState().announcedTips.getMissingSinceMillis(now, lookupDelayMillis, connection);
     }
 
     private Relation getRelation(RoomLink link) {
@@ -159,7 +180,7 @@ final class RoomFetcher {
         if (tree.isBridge(link.getPeer())) {
             return Relation.BRIDGE;
         }
-        return link.getMode() == LinkMode.NONE ? Relation.CONNECTED : Relation.NEIGHBOR;
+        return link.getState().getMode() == LinkMode.NONE ? Relation.CONNECTED : Relation.NEIGHBOR;
     }
 
     private Set<String> findUnusedSites(Collection<RoomLink> links) {
@@ -168,7 +189,8 @@ final class RoomFetcher {
             links.stream().map(RoomLink::getPeer).filter(Peer::isShared).forEach(peer -> sites.add(peer.getSite()));
             links.stream()
                     .filter(link -> !link.getSubscription().isIdle()
-                            || (link.isTreeEdge() && !link.getSubscription().isOvertaken()))
+                            || (link.getState().isTreeEdge()
+                                    && !link.getSubscription().isOvertaken()))
                     .forEach(link -> sites.remove(link.getPeer().getSite()));
         }
         return sites;
@@ -182,8 +204,8 @@ final class RoomFetcher {
         if (now - Math.max(missingSinceMillis, subscription.getIdleSinceMillis())
                 > periodCount * link.getPeer().getPeriodMillis()) {
             subscription.resynchronizeStream("announced events that it did not deliver");
-            if (link.isSuspended()) {
-                link.announcedTips.clear();
+            if (link.getState().isSuspended()) {
+                link.getState().announcedTips.clear();
             }
         }
     }

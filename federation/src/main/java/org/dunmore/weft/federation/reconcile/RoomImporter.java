@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Chains;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class RoomImporter {
     private static final long AUTHORIZATION_SLICE_WORK = 20_000;
 
-    private final RoomReplica replica;
+    private final LocalRoom local;
+    private final RefreshBudget refreshBudget;
+    private final BooleanSupplier authoringGate;
     private final NodeContext context;
     private final Room room;
 
@@ -31,10 +34,12 @@ final class RoomImporter {
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
 
-    RoomImporter(RoomReplica replica, NodeContext context, Room room) {
-        this.replica = replica;
-        this.context = context;
-        this.room = room;
+    RoomImporter(LocalRoom local, RefreshBudget refreshBudget, BooleanSupplier authoringGate) {
+        this.local = local;
+        this.refreshBudget = refreshBudget;
+        this.authoringGate = authoringGate;
+        context = local.context();
+        room = local.room();
     }
 
     /** Completes when the pack that is being authorized, if any, is stored or dropped. */
@@ -57,7 +62,7 @@ final class RoomImporter {
 
     /**
      * Verifies a pack whose references are resolved, and authorizes it for one slice. Returns whether it is ready for
-     * {@link #finishImport}. Until then the room takes no other events, but the rest of the server runs.
+     * its commit. Until then the room takes no other events, but the rest of the server runs.
      */
     boolean authorizeSlice(PackSource stream, PackImport packImport) {
         if (authorizingStream == null) {
@@ -86,23 +91,13 @@ final class RoomImporter {
         }
     }
 
-    /** Stores an authorized pack, and returns the cost. */
-    long finishImport(InboundStream stream, PackImport packImport, byte[] bytes) {
-        RoomLink link = stream.link;
-        Connection connection = stream.connection;
-        endAuthorization(stream);
-        LogRange range = replica.getSendLimit().commitImport(packImport);
-        int eventCount = PackCodec.readEventCount(bytes);
-        link.recordImport(range, eventCount, bytes.length, packImport);
+    /** Returns the number of forks of the sender's own chain in the pack that was last authorized. */
+    int getOwnForkCount() {
+        return ownForkCount;
+    }
 
-        prepareForwarding(packImport, range, bytes);
-        chargeForks(link, ownForkCount, packImport.getForkTipCount());
-        long cost = packImport.takeCost();
-        replica.recordImportCost(connection, cost);
-        if (packImport.getNewCount() < eventCount) {
-            connection.chargeOverhead(cost * (eventCount - packImport.getNewCount()) / eventCount, "duplicate events");
-        }
-        return cost;
+    void recordImportCost(Connection deliverer, long cost) {
+        refreshBudget.recordImportCost(deliverer, cost);
     }
 
     /** Merges the forks of a committed pack, or keeps its {@code bytes} for other peers. */
@@ -110,12 +105,11 @@ final class RoomImporter {
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);
             // The pack waits for the merge event, so that no other server receives the fork tips uncited.
-            replica.getSendLimit().extendUnsyncedRange(range.getStartPosition());
+            local.sendLimit().extendUnsyncedRange(range.getStartPosition());
         } else if (packImport.getNewCount() == PackCodec.readEventCount(bytes)
                 && !LivePackCodec.isLivePack(bytes)
                 && packImport.getOrdinaryBytes().length <= packImport.getWeight()) {
-            replica.getPacks()
-                    .addReceivedPack(packImport.getOrdinaryBytes(), range, packImport.getStoredSuffixLength());
+            local.packs().addReceivedPack(packImport.getOrdinaryBytes(), range, packImport.getStoredSuffixLength());
         }
     }
 
@@ -123,24 +117,12 @@ final class RoomImporter {
         Chains chains = room.getChains();
         if (packImport.getNewCount() == 0
                 || chains.getBranchCount() == chains.getOrigins().size()
-                || !replica.mayAuthor()
-                || !replica.isJoined()) {
+                || !authoringGate.getAsBoolean()
+                || !local.isJoined()) {
             return false;
         }
         return packImport.getForkTipCount() > 0
                 || chains.getTips().stream().map(Branch::getOrigin).distinct().count()
                         < chains.getTips().size();
-    }
-
-    private void chargeForks(RoomLink link, int ownForkCount, int forkTipCount) {
-        if (ownForkCount > 0) {
-            link.getBudget().recordOwnForks(replica.getNow(), ownForkCount);
-        }
-        if (forkTipCount > 0) {
-            link.getBudget().recordForkTips(replica.getNow(), forkTipCount);
-        }
-        if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
-            link.getSubscription().suspendPeer();
-        }
     }
 }

@@ -1,15 +1,10 @@
 package org.dunmore.weft.federation.reconcile;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.LogRange;
-import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RequestLimit;
-import org.dunmore.weft.federation.admission.RoomBudget;
-import org.dunmore.weft.federation.admission.ServingGuard;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -24,113 +19,58 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
-import org.dunmore.weft.federation.wire.Message.Status;
-import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
 import org.dunmore.weft.federation.wire.Message.Unsubscribe;
-import org.jspecify.annotations.Nullable;
 
-/** One room's exchange with one peer: the link's mode, the peer's reports, and the two directions. */
+/** One room's exchange with one peer: passes the peer's messages to the link's state and its two halves. */
 public final class RoomLink {
-
     private static final int MESSAGE_COST = 20;
 
     /** A member that has lost the room is told everything again with its next message about it, or after this time. */
     private static final long UNKNOWN_ROOM_PAUSE_MILLIS = 15_000;
 
-    final AnnouncedTips announcedTips;
-    final RemovalNotice removalNotice;
-    final ServingGuard servingGuard = new ServingGuard();
-
-    private final RoomReplica replica;
+    private final LocalRoom local;
+    private final UpdateTimer timer;
+    private final Dissemination dissemination;
+    private final LinkState state;
+    private final LinkSender sender;
     private final RoomId roomId;
     private final Peer peer;
-    private final double jitter;
     private final LinkAdvertiser advertiser;
     private final Subscription subscription;
-    private final RoomBudget budget = new RoomBudget();
     private final RequestLimit requests = new RequestLimit();
-    private boolean childAccepted;
-    private LinkMode ownMode = LinkMode.NONE;
 
-    // The rest belongs to one connection.
-    private @Nullable Connection connection;
-    private LinkMode peerMode = LinkMode.NONE;
-    private @Nullable OutboundStream outbound;
-    private @Nullable PeerHoldings peerHoldings;
-    private Set<Integer> receivedPresence = Set.of();
-    private int reportedLength;
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
 
-    RoomLink(RoomReplica replica, Peer peer, double jitter) {
-        this.replica = replica;
-        this.peer = peer;
-        this.jitter = jitter;
-        roomId = replica.getRoom().getId();
-        announcedTips = new AnnouncedTips(replica.getRoom());
-        removalNotice = new RemovalNotice(replica, peer.getName());
+    RoomLink(
+            LocalRoom local,
+            UpdateTimer timer,
+            Dissemination dissemination,
+            LinkState state,
+            LinkAdvertiser advertiser,
+            Subscription subscription) {
+        this.local = local;
+        this.timer = timer;
+        this.dissemination = dissemination;
+        this.state = state;
+        this.advertiser = advertiser;
+        this.subscription = subscription;
+        sender = state.sender;
+        peer = state.getPeer();
+        roomId = local.room().getId();
+    }
 
-        advertiser = new LinkAdvertiser(replica, this);
-        subscription = new Subscription(replica, this);
-        connection = peer.getConnection();
+    public LinkState getState() {
+        return state;
     }
 
     public Peer getPeer() {
         return peer;
     }
 
-    /** Returns a random fraction, fixed for this link, that spreads the reactions of different servers to one gap. */
-    public double getJitter() {
-        return jitter;
-    }
-
     public Subscription getSubscription() {
         return subscription;
-    }
-
-    public RoomBudget getBudget() {
-        return budget;
-    }
-
-    public @Nullable Connection getConnection() {
-        return connection;
-    }
-
-    public boolean isSuspended() {
-        return budget.getSuspendedUntil() > replica.getNow();
-    }
-
-    /** Returns the higher of the two sides' modes. That of a peer that is not a member counts for nothing. */
-    public LinkMode getMode() {
-        return peerMode.compareTo(ownMode) > 0 && replica.isMember(peer.getName()) ? peerMode : ownMode;
-    }
-
-    /** Returns whether the peer is this server's parent, or a child that it has accepted. */
-    public boolean isTreeEdge() {
-        return isEager() && (childAccepted || ownMode == LinkMode.EAGER);
-    }
-
-    public void setChildAccepted(boolean accepted) {
-        childAccepted = accepted;
-    }
-
-    /** Returns whether the peer takes this server's events. */
-    public boolean isSending() {
-        return outbound != null;
-    }
-
-    public boolean isEager() {
-        return connection != null && getMode() == LinkMode.EAGER;
-    }
-
-    public void setOwnMode(LinkMode mode) {
-        ownMode = mode;
-    }
-
-    /** Returns the name hashes of the members that the peer claims to reach. */
-    public Set<Integer> getPresence() {
-        return receivedPresence;
     }
 
     /** Sets the name hashes of the members that this server reaches other than through the peer. */
@@ -138,30 +78,10 @@ public final class RoomLink {
         advertiser.setPresence(memberHashes);
     }
 
-    /** Returns whether the peer claims that a large gap is on its way through this link. */
-    boolean reportsGap() {
-        InboundStream inbound = subscription.getInbound();
-        return inbound != null && isCredible() && (inbound.isReceivingGap() || (reportedLength > 0 && isTreeEdge()));
-    }
-
-    /** Returns how many events are on their way through this link, as the peer claims. */
-    long getPendingEventCount() {
-        InboundStream inbound = subscription.getInbound();
-        return inbound == null || !isCredible()
-                ? 0
-                : Math.max(
-                        inbound.isProgressing() ? inbound.getPendingEventCount() : 0,
-                        isTreeEdge() ? reportedLength - replica.getRoom().getLength() : 0);
-    }
-
-    /** A server that is joined knows the members, and believes no other peer. */
-    private boolean isCredible() {
-        return replica.isMember(peer.getName()) || !replica.isJoined();
-    }
-
     /** Ends the link of an empty room. A peer that counts this server as a member then repeats what it has announced. */
     void discardLink() {
         closeStreams();
+        Connection connection = state.getConnection();
         if (connection != null) {
             connection.sendMessage(new UnknownRoom(roomId));
         }
@@ -169,176 +89,115 @@ public final class RoomLink {
 
     private void closeStreams() {
         subscription.cancelInbound();
-        closeOutbound();
+        sender.closeOutbound();
     }
 
     void resetConnection() {
         closeStreams();
-        connection = peer.getConnection();
-        peerMode = LinkMode.NONE;
-        receivedPresence = Set.of();
-        reportedLength = 0;
+        state.resetConnection();
         pausedUntilMillis = Scheduler.DISTANT_PAST;
-        announcedTips.clear();
-        removalNotice.clear();
+        sender.removalNotice.clear();
         advertiser.reset();
         subscription.resetConnection();
     }
 
     /** Returns whether the link has nothing to do but its rare announcements, like most links of a large room. */
     boolean isPassive() {
-        return getMode() == LinkMode.NONE
-                && outbound == null
+        return state.getMode() == LinkMode.NONE
+                && !sender.isOpen()
                 && subscription.isIdle()
-                && announcedTips.isEmpty()
-                && replica.isMember(peer.getName());
+                && state.announcedTips.isEmpty()
+                && local.isMember(peer.getName());
     }
 
     /** Brings the mode, subscription and announcements up to date, and returns when to call again. */
     long updateLink(long now) {
+        Connection connection = state.getConnection();
         if (connection == null) {
             return Scheduler.NEVER;
         }
         if (now < pausedUntilMillis && subscription.isIdle()) {
             return pausedUntilMillis;
         }
-        advertiser.sendRequests(connection, ownMode);
-        if (getMode() != LinkMode.NONE || subscription.getInbound() != null) {
+        advertiser.sendRequests(connection, state.getOwnMode());
+        if (state.getMode() != LinkMode.NONE || subscription.getInbound() != null) {
             connection.markUsed();
         }
-        removalNotice.examineTips(connection);
-        wakeOutbound();
+        sender.removalNotice.examineTips(connection);
+        sender.wakeOutbound();
         long nextMillis = Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));
-        return outbound == null || outbound.getStartMillis() <= now
-                ? nextMillis
-                : Math.min(nextMillis, outbound.getStartMillis());
-    }
-
-    void wakeOutbound() {
-        if (outbound != null) {
-            outbound.scheduleWork();
-        }
-    }
-
-    /** Records an imported pack whose new events are {@code range}. */
-    void recordImport(LogRange range, int eventCount, int byteCount, PackImport packImport) {
-        if (outbound != null) {
-            outbound.recordReceived(range, packImport.getDuplicatePositions());
-        }
-        if (connection != null
-                && peer.isShared()
-                && byteCount >= InboundStream.MIN_GAP_PACK_BYTES
-                && 2 * packImport.getNewCount() < eventCount) {
-            advertiser.reportDuplicates(connection, replica.getNow());
-        }
-        subscription.recordImport(eventCount, byteCount, packImport);
+        return Math.min(nextMillis, sender.getDelayedStartMillis(now));
     }
 
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection source, RoomMessage message) {
-        Room room = replica.getRoom();
+        Room room = local.room();
         pausedUntilMillis = Scheduler.DISTANT_PAST;
-        if (!requests.admitMessage(message, peer.isOverWan(), replica.getNow())) {
+        if (!requests.admitMessage(message, peer.isOverWan(), local.getNow())) {
             source.rejectPeer("sent too many requests about room " + roomId);
             return MESSAGE_COST;
         }
         switch (message) {
             case Link link -> {
-                peerMode = link.mode();
-                childAccepted = replica.getDissemination().acceptsChild(this);
+                state.setPeerMode(link.mode());
+                state.setChildAccepted(dissemination.acceptsChild(state));
                 // Subscribes before the peer's own subscription fills the connection, which in slow start would cost
                 // round trips.
-                subscription.updateStream(source, replica.getNow());
+                subscription.updateStream(source, local.getNow());
             }
             case Announce announce -> {
-                announcedTips.recordTips(announce.tips(), replica.getNow());
-                removalNotice.recordTips(announce.tips());
-                if (!announce.chainLengths().isEmpty() && isCredible()) {
-                    if (peerHoldings != null) {
-                        peerHoldings.addChainLengths(announce.chainLengths());
-                    }
-                    subscription.source.setTarget(announce.chainLengths(), replica.getNow());
-                    replica.wakeSoon();
+                state.announcedTips.recordTips(announce.tips(), local.getNow());
+                sender.removalNotice.recordTips(announce.tips());
+                if (!announce.chainLengths().isEmpty() && state.isCredible()) {
+                    sender.recordChainLengths(announce);
+                    subscription.source.setTarget(announce.chainLengths(), local.getNow());
+                    timer.wakeSoon();
                     return (long) MESSAGE_COST + room.getChains().getOrigins().size();
                 }
-                if (replica.isJoined() && replica.isMember(peer.getName())) {
+                if (local.isJoined() && local.isMember(peer.getName())) {
                     // These tips cannot be overdue for a period, and an update visits every link of the room.
-                    replica.wakeLater();
+                    timer.wakeLater();
                     return MESSAGE_COST;
                 }
             }
-            case Offer offer -> announcedTips.addOffer(offer.eventId(), replica.getNow());
+            case Offer offer -> state.announcedTips.addOffer(offer.eventId(), local.getNow());
             case Presence presence -> {
-                receivedPresence = new HashSet<>(presence.memberHashes());
-                replica.wakeSoon();
-                return receivedPresence.size() / 8;
+                state.recordPresence(presence.memberHashes());
+                timer.wakeSoon();
+                return state.getPresence().size() / 8;
             }
             case Backlog backlog -> {
-                reportedLength = backlog.expectedLength();
-                replica.wakeNow();
+                state.setReportedLength(backlog.expectedLength());
+                timer.wakeNow();
             }
             case Subscribe subscribe -> {
-                return openOutbound(source, subscribe);
+                return sender.openOutbound(source, subscribe);
             }
             case Credit credit -> {
-                if (outbound != null) {
-                    outbound.addCredit(credit);
-                }
+                sender.addCredit(credit);
                 return MESSAGE_COST;
             }
-            case Unsubscribe _ -> closeOutbound();
+            case Unsubscribe _ -> sender.closeOutbound();
             case HeadsRequest _ -> {
-                boolean permitted = replica.isMember(peer.getName());
+                boolean permitted = local.isMember(peer.getName());
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
                 source.sendMessage(new Heads(roomId, heads));
                 return HeadsBuilder.estimateCost(room, heads);
             }
             case Heads heads -> {
-                replica.wakeSoon();
+                timer.wakeSoon();
                 return heads.heads().size() + subscription.acceptHeads(heads.heads());
             }
             case UnknownRoom _ -> {
                 subscription.cancelHeadsRequest();
-                if (replica.isMember(peer.getName())) {
+                if (local.isMember(peer.getName())) {
                     advertiser.reset();
-                    pausedUntilMillis = replica.getNow() + UNKNOWN_ROOM_PAUSE_MILLIS;
+                    pausedUntilMillis = local.getNow() + UNKNOWN_ROOM_PAUSE_MILLIS;
                 }
             }
             default -> throw new IllegalArgumentException("not a link message: " + message);
         }
-        replica.wakeSoon();
+        timer.wakeSoon();
         return MESSAGE_COST;
-    }
-
-    private long openOutbound(Connection source, Subscribe subscribe) {
-        closeOutbound();
-        Room room = replica.getRoom();
-        PeerHoldings holdings = new PeerHoldings(room, subscribe.heads());
-        if (room.getLength() == 0 || holdings.hasDiverged()) {
-            source.sendMessage(new StreamStatus(
-                    subscribe.streamId(), holdings.hasDiverged() ? Status.DIVERGED : Status.UNKNOWN_ROOM));
-        } else {
-            long startMillis = servingGuard.recordSubscription(
-                    room.getLength() - holdings.getEvents().countMissing(),
-                    peer.isShared() ? replica.getSites().getOwnSiteSize() : 1,
-                    replica.getNow());
-            outbound = new OutboundStream(replica, this, source, subscribe, holdings, startMillis);
-            if (startMillis > replica.getNow()) {
-                replica.wakeSoon();
-            }
-            peerHoldings = holdings;
-            replica.addSendingLink(this);
-            outbound.scheduleWork();
-        }
-        return 200 + holdings.getCost();
-    }
-
-    private void closeOutbound() {
-        if (outbound != null) {
-            outbound.close();
-            outbound = null;
-            peerHoldings = null;
-            replica.removeSendingLink(this);
-        }
     }
 }

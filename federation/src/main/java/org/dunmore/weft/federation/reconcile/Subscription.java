@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The receiving half of a {@link RoomLink}: when this server takes a room's events from the peer, and when it stops. */
-public final class Subscription {
+public final class Subscription implements InboundStream.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
     // The share of duplicates at which a stream loses. If two streams take turns to be first, the one outside the tree
@@ -38,10 +38,24 @@ public final class Subscription {
 
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
 
+    /** Takes the outcomes of one subscription that concern the room's other subscriptions. */
+    interface Listener {
+        /** Handles a large pack from {@code peer}, whose events are mostly new and have {@code eventBytes} on average. */
+        void handleGapPack(Peer peer, int eventBytes, long now);
+
+        void handleWonTrial(Peer peer);
+
+        void handleDuplicates(FetchSource source, long now);
+    }
+
     final FetchSource source;
 
-    private final RoomReplica replica;
-    private final RoomLink link;
+    private final LocalRoom local;
+    private final UpdateTimer timer;
+    private final InboundStreams streams;
+    private final LinkAdvertiser advertiser;
+    private final Listener listener;
+    private final LinkState link;
     private final RoomId roomId;
     private final Peer peer;
     private final RoomBudget budget;
@@ -61,13 +75,23 @@ public final class Subscription {
     /** Whether {@link #unproductiveCount} counts attempts at which this server had no right to the peer's events. */
     private boolean countedWhileRemoved;
 
-    Subscription(RoomReplica replica, RoomLink link) {
-        this.replica = replica;
+    Subscription(
+            LocalRoom local,
+            UpdateTimer timer,
+            InboundStreams streams,
+            LinkAdvertiser advertiser,
+            Listener listener,
+            LinkState link) {
+        this.local = local;
+        this.timer = timer;
+        this.streams = streams;
+        this.advertiser = advertiser;
+        this.listener = listener;
         this.link = link;
-        roomId = replica.getRoom().getId();
+        roomId = local.room().getId();
         peer = link.getPeer();
         budget = link.getBudget();
-        source = new FetchSource(peer, replica.getRoom());
+        source = new FetchSource(peer, local.room());
     }
 
     /** Returns whether this server follows the peer outside the tree, because the tree did not deliver. */
@@ -99,7 +123,7 @@ public final class Subscription {
         cancelInbound();
         joiningUser = userId;
         joinCallback = callback;
-        replica.wakeNow();
+        timer.wakeNow();
     }
 
     /** Ends {@link #fetchForJoin} with {@code status}. */
@@ -123,6 +147,10 @@ public final class Subscription {
         return inbound;
     }
 
+    boolean reportsGap() {
+        return inbound != null && inbound.reportsGap();
+    }
+
     boolean isIdle() {
         return inbound == null && !source.isActive() && joinCallback == null;
     }
@@ -142,8 +170,8 @@ public final class Subscription {
         awaitsHeads = false;
     }
 
-    /** Returns whether the stream may bring a pack of {@code byteCount}, and ends it if not. */
-    boolean admitPack(int byteCount) {
+    @Override
+    public boolean admitPack(int byteCount) {
         boolean admitted =
                 link.isTreeEdge() || joinCallback != null || !peer.isShared() || source.admitsPack(byteCount);
         if (!admitted) {
@@ -160,16 +188,18 @@ public final class Subscription {
     }
 
     /** Drops the stream and whatever is in flight. A tree edge subscribes again after a delay. */
-    void restartStream() {
+    @Override
+    public void restartStream() {
         endFetch();
-        restartBackoff.recordFailure(replica.getNow());
-        replica.wakeNow();
+        restartBackoff.recordFailure(local.getNow());
+        timer.wakeNow();
     }
 
     /** Restarts the stream after an exchange of heads, which finds forks. A peer for which that never helps is at fault. */
-    void resynchronizeStream(String cause) {
+    @Override
+    public void resynchronizeStream(String cause) {
         LOG.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
-        boolean removed = !replica.isJoined() && replica.getRoom().getLength() > 0 && replica.isMember(peer.getName());
+        boolean removed = !local.isJoined() && local.room().getLength() > 0 && local.isMember(peer.getName());
         unproductiveCount = removed == countedWhileRemoved ? unproductiveCount + 1 : 1;
         countedWhileRemoved = removed;
         if (unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
@@ -186,13 +216,14 @@ public final class Subscription {
         cancelInbound();
         needsHeads = true;
         if (unproductiveCount > 1) {
-            restartBackoff.recordFailure(replica.getNow());
+            restartBackoff.recordFailure(local.getNow());
         }
-        replica.wakeNow();
+        timer.wakeNow();
     }
 
-    void recordFault(String cause) {
-        budget.recordFault(replica.getNow(), cause);
+    @Override
+    public void recordFault(String cause) {
+        budget.recordFault(local.getNow(), cause);
         suspendPeer();
     }
 
@@ -202,31 +233,38 @@ public final class Subscription {
                 "Throttling {} in room {} for {} ms: {}",
                 peer.getName(),
                 roomId,
-                budget.getSuspendedUntil() - replica.getNow(),
+                budget.getSuspendedUntil() - local.getNow(),
                 budget.getEvidence());
         endFetch();
         unproductiveCount = 0;
         endJoinFetch(null);
-        replica.wakeNow();
+        timer.wakeNow();
     }
 
-    void recordImport(int eventCount, int byteCount, PackImport packImport) {
+    @Override
+    public void recordImport(int eventCount, int byteCount, PackImport packImport) {
+        Connection connection = link.getConnection();
+        if (connection != null
+                && peer.isShared()
+                && byteCount >= PackSizes.MIN_GAP_PACK_BYTES
+                && 2 * packImport.getNewCount() < eventCount) {
+            advertiser.reportDuplicates(connection, local.getNow());
+        }
         InboundStream stream = inbound;
         if (stream == null) {
             return;
         }
-        long now = replica.getNow();
+        long now = local.getNow();
         int newCount = packImport.getNewCount();
         unproductiveCount = newCount > 0 ? 0 : unproductiveCount;
         boolean useful = 2 * newCount >= eventCount;
-        boolean gapPack = byteCount >= InboundStream.MIN_GAP_PACK_BYTES;
+        boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful);
         if (useful && gapPack) {
-            replica.getFetcher().getScheduler().setEventBytes(byteCount / eventCount);
-            replica.recordGapPack(link);
+            listener.handleGapPack(peer, byteCount / eventCount, now);
         }
         if (source.recordPack(useful, now)) {
-            replica.getFetcher().handleWonTrial(link, replica.getLinks());
+            listener.handleWonTrial(peer);
         }
         // Before CAUGHT_UP, duplicates that the heads did not show, as of old forks, would come again after a restart.
         boolean avoidable = stream.isCaughtUp()
@@ -235,26 +273,40 @@ public final class Subscription {
         boolean counted = avoidable && (gapPack || !link.isTreeEdge());
         stream.duplicates.recordPack(byteCount, eventCount, counted ? eventCount - newCount : 0);
         double maxShare = link.isTreeEdge() ? MAX_TREE_DUPLICATE_SHARE : MAX_FETCH_DUPLICATE_SHARE;
-        long windowMillis = peer.isShared() ? RoomReplica.BUSY_INTERVAL_MILLIS + 2L * peer.getMinRoundTripMillis() : 0;
-        if (stream.duplicates.hasLost(maxShare, windowMillis, replica.getRoom().getLength(), now)) {
+        long windowMillis = peer.isShared() ? UpdateTimer.BUSY_INTERVAL_MILLIS + 2L * peer.getMinRoundTripMillis() : 0;
+        if (stream.duplicates.hasLost(maxShare, windowMillis, local.room().getLength(), now)) {
             if (source.isActive()) {
-                replica.getFetcher().handleDuplicates(source, now);
+                listener.handleDuplicates(source, now);
             }
             yieldStream();
+        }
+    }
+
+    @Override
+    public void chargeForks(int ownForkCount, int forkTipCount) {
+        if (ownForkCount > 0) {
+            budget.recordOwnForks(local.getNow(), ownForkCount);
+        }
+        if (forkTipCount > 0) {
+            budget.recordForkTips(local.getNow(), forkTipCount);
+        }
+        if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
+            suspendPeer();
         }
     }
 
     private void endFetch() {
         cancelInbound();
         if (source.isActive()) {
-            source.recordLoss(replica.getNow());
+            source.recordLoss(local.getNow());
         }
     }
 
-    void handleStreamStatus(Status status) {
+    @Override
+    public void handleStreamStatus(Status status) {
         if (status == Status.CAUGHT_UP) {
             suspectedForkOrigins = Set.of();
-            replica.wakeNow();
+            timer.wakeNow();
         }
         if (status == Status.DIVERGED) {
             resynchronizeStream("refused heads with a locator");
@@ -271,14 +323,14 @@ public final class Subscription {
         }
         awaitsHeads = false;
         needsHeads = false;
-        Room room = replica.getRoom();
+        Room room = local.room();
         suspectedForkOrigins = HeadsBuilder.findSuspectedForkOrigins(room, heads);
         if (heads.isEmpty() || unproductiveCount > 1) {
             suspectedForkOrigins = room.getChains().getOrigins().stream()
                     .map(origin -> origin.getCertificate().key())
                     .collect(Collectors.toSet());
         }
-        replica.wakeNow();
+        timer.wakeNow();
         return 100L * heads.size();
     }
 
@@ -295,24 +347,24 @@ public final class Subscription {
             return Scheduler.NEVER;
         }
         if (inbound != null) {
-            boolean inTransfer = inbound.getBacklogCount() > 0 || link.reportsGap();
+            boolean inTransfer = inbound.getBacklogCount() > 0 || inbound.reportsGap();
             if (inTransfer) {
-                current.checkAlive(RoomReplica.BUSY_INTERVAL_MILLIS);
+                current.checkAlive(UpdateTimer.BUSY_INTERVAL_MILLIS);
             }
             boolean opening = !inbound.isCaughtUp()
                     && peer.isOverWan()
                     && now - inbound.openedMillis < 4 * peer.getPeriodMillis();
             return source.isActive() || opening || inTransfer
-                    ? now + RoomReplica.BUSY_INTERVAL_MILLIS
+                    ? now + UpdateTimer.BUSY_INTERVAL_MILLIS
                     : Scheduler.NEVER;
         }
         if (now < restartBackoff.getEndMillis()) {
             return restartBackoff.getEndMillis();
         }
-        overtaken = overtaken && replica.isStoringGap(peer.getPeriodMillis());
-        if (!source.isActive() && joinCallback == null && (overtaken || replica.isFetchingGapFromSiteOf(peer))) {
+        overtaken = overtaken && streams.isStoringGap(peer.getPeriodMillis());
+        if (!source.isActive() && joinCallback == null && (overtaken || streams.isFetchingGapFromSiteOf(peer))) {
             // The neighbors of a lagging relay all hold what it lacks. A copy from each would make it lag further.
-            return now + RoomReplica.BUSY_INTERVAL_MILLIS;
+            return now + UpdateTimer.BUSY_INTERVAL_MILLIS;
         }
         if (!needsHeads) {
             openInbound(current);
@@ -324,18 +376,18 @@ public final class Subscription {
     }
 
     private void openInbound(Connection current) {
-        LOG.debug("{}: subscribing to {} at {}: {}", replica.getServerName(), roomId, peer.getName(), getReason());
-        byte[] prefix = replica.takePartialPack();
-        inbound = replica.openStream(link, current, prefix);
+        LOG.debug("{}: subscribing to {} at {}: {}", local.getServerName(), roomId, peer.getName(), getReason());
+        byte[] prefix = streams.takePartialPack();
+        inbound = streams.openStream(link, this, current, prefix);
 
         ResumePoint resumePoint = null;
         if (prefix != null) {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
-        List<Head> heads = HeadsBuilder.buildHeads(replica.getRoom(), suspectedForkOrigins);
+        List<Head> heads = HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins);
         current.sendMessage(new Subscribe(
                 roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, inbound.getWindowBytes()));
-        current.chargeOverhead(HeadsBuilder.estimateCost(replica.getRoom(), heads), "subscriptions");
+        current.chargeOverhead(HeadsBuilder.estimateCost(local.room(), heads), "subscriptions");
     }
 
     void cancelInbound() {
@@ -350,13 +402,13 @@ public final class Subscription {
         if (inbound != null) {
             LOG.debug(
                     "{}: closing the stream of {} from {} after {} ms at {} bytes a second, overtaken={}",
-                    replica.getServerName(),
+                    local.getServerName(),
                     roomId,
                     peer.getName(),
-                    replica.getNow() - inbound.openedMillis,
+                    local.getNow() - inbound.openedMillis,
                     inbound.getBytesPerSecond(),
                     overtaken);
-            replica.closeStream(inbound);
+            streams.closeStream(inbound);
             inbound = null;
         }
     }

@@ -1,0 +1,128 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.dunmore.weft.federation.fetch.FetchScheduler;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.SiteMap;
+import org.jspecify.annotations.Nullable;
+
+/** The open inbound streams of one room, and what they say together about the events on their way. */
+final class InboundStreams {
+    private final LocalRoom local;
+    private final UpdateTimer timer;
+    private final RoomImporter importer;
+    private final FetchScheduler fetchScheduler;
+    private final SiteMap sites;
+    private final SharedResources shared;
+    private final Set<InboundStream> streams = new LinkedHashSet<>();
+
+    InboundStreams(
+            LocalRoom local,
+            UpdateTimer timer,
+            RoomImporter importer,
+            FetchScheduler fetchScheduler,
+            SiteMap sites,
+            SharedResources shared) {
+        this.local = local;
+        this.timer = timer;
+        this.importer = importer;
+        this.fetchScheduler = fetchScheduler;
+        this.sites = sites;
+        this.shared = shared;
+    }
+
+    InboundStream openStream(
+            LinkState link, InboundStream.Listener listener, Connection connection, byte @Nullable [] resumedPrefix) {
+        StreamTable table = shared.streams;
+        InboundStream stream = new InboundStream(
+                table.allocateStreamId(),
+                local,
+                timer,
+                importer,
+                sites,
+                table.buffers,
+                link,
+                listener,
+                connection,
+                resumedPrefix);
+        table.addStream(stream);
+        streams.add(stream);
+        return stream;
+    }
+
+    void closeStream(InboundStream stream) {
+        streams.remove(stream);
+        shared.streams.removeStream(stream);
+        byte[] prefix = stream.close();
+        if (prefix != null) {
+            shared.partialPacks.put(local.room().getNumber(), 0, prefix);
+        }
+    }
+
+    byte @Nullable [] takePartialPack() {
+        return shared.partialPacks.remove(local.room().getNumber(), 0);
+    }
+
+    /** Returns a copy, so that the caller may close streams while it iterates. */
+    List<InboundStream> listStreams() {
+        return List.copyOf(streams);
+    }
+
+    /** Records that a large pack with new events was stored. */
+    void recordGapPack(long now) {
+        fetchScheduler.recordGapPack(now);
+        shared.lastGapPackMillis = now;
+    }
+
+    int getPendingEventCount(@Nullable LinkState excludedLink) {
+        long count = 0;
+        for (InboundStream stream : streams) {
+            count = stream.link.equals(excludedLink) ? count : Math.max(count, stream.getReportedEventCount());
+        }
+        return (int) Math.min(count, Integer.MAX_VALUE - local.room().getLength());
+    }
+
+    /** Returns whether a link other than {@code excludedLink} claims that a large gap is on its way. */
+    boolean isGapReported(@Nullable LinkState excludedLink) {
+        for (InboundStream stream : streams) {
+            if (!stream.link.equals(excludedLink) && stream.reportsGap()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a stream has not yet caught up. */
+    boolean isReceiving() {
+        return streams.stream().anyMatch(stream -> !stream.isCaughtUp());
+    }
+
+    boolean hasQueuedPacks() {
+        for (InboundStream stream : streams) {
+            if (stream.hasQueuedItems() && stream.isProgressing() && !stream.connection.isThrottled()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether more of a gap is to come, of which a pack was stored within {@code pauseMillis}. */
+    boolean isStoringGap(long pauseMillis) {
+        return hasQueuedPacks()
+                || (getPendingEventCount(null) > 0
+                        && (local.getNow() - fetchScheduler.getLastGapPackMillis() < pauseMillis
+                                || streams.stream().anyMatch(InboundStream::isReceivingGap)));
+    }
+
+    /** Returns whether a stream from {@code peer} would share its link with one that is delivering a gap. */
+    boolean isFetchingGapFromSiteOf(Peer peer) {
+        return peer.isShared()
+                && local.getNow() - fetchScheduler.getLastGapPackMillis() < peer.getPeriodMillis()
+                && streams.stream()
+                        .anyMatch(stream -> stream.isReceivingGap()
+                                && stream.link.getPeer().getSite().equals(peer.getSite()));
+    }
+}

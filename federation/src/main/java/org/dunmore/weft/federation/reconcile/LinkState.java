@@ -1,0 +1,126 @@
+package org.dunmore.weft.federation.reconcile;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.jspecify.annotations.Nullable;
+
+/** The mode of one room's link with one peer, what the peer has reported, and its budget. */
+public final class LinkState {
+    final LinkSender sender;
+    final AnnouncedTips announcedTips;
+
+    private final LocalRoom local;
+    private final Peer peer;
+    private final double jitter;
+    private final RoomBudget budget = new RoomBudget();
+    private boolean childAccepted;
+    private LinkMode ownMode = LinkMode.NONE;
+
+    // The rest belongs to one connection.
+    private @Nullable Connection connection;
+    private LinkMode peerMode = LinkMode.NONE;
+    private Set<Integer> receivedPresence = Set.of();
+    private int reportedLength;
+
+    LinkState(LocalRoom local, Peer peer, double jitter, LinkSender sender) {
+        this.local = local;
+        this.peer = peer;
+        this.jitter = jitter;
+        this.sender = sender;
+        announcedTips = new AnnouncedTips(local.room());
+        connection = peer.getConnection();
+    }
+
+    public Peer getPeer() {
+        return peer;
+    }
+
+    /** Returns a random fraction, fixed for this link, that spreads the reactions of different servers to one gap. */
+    public double getJitter() {
+        return jitter;
+    }
+
+    public RoomBudget getBudget() {
+        return budget;
+    }
+
+    public @Nullable Connection getConnection() {
+        return connection;
+    }
+
+    public boolean isSuspended() {
+        return budget.getSuspendedUntil() > local.getNow();
+    }
+
+    /** Returns the higher of the two sides' modes. That of a peer that is not a member counts for nothing. */
+    public LinkMode getMode() {
+        return peerMode.compareTo(ownMode) > 0 && local.isMember(peer.getName()) ? peerMode : ownMode;
+    }
+
+    /** Returns whether the peer is this server's parent, or a child that it has accepted. */
+    public boolean isTreeEdge() {
+        return isEager() && (childAccepted || ownMode == LinkMode.EAGER);
+    }
+
+    public void setChildAccepted(boolean accepted) {
+        childAccepted = accepted;
+    }
+
+    /** Returns whether the peer takes this server's events. */
+    public boolean isSending() {
+        return sender.isOpen();
+    }
+
+    public boolean isEager() {
+        return connection != null && getMode() == LinkMode.EAGER;
+    }
+
+    public void setOwnMode(LinkMode mode) {
+        ownMode = mode;
+    }
+
+    /** Returns the name hashes of the members that the peer claims to reach. */
+    public Set<Integer> getPresence() {
+        return receivedPresence;
+    }
+
+    LinkMode getOwnMode() {
+        return ownMode;
+    }
+
+    void setPeerMode(LinkMode mode) {
+        peerMode = mode;
+    }
+
+    void recordPresence(Collection<Integer> memberHashes) {
+        receivedPresence = new HashSet<>(memberHashes);
+    }
+
+    /** Returns the length that the peer expects its log to reach, or 0 if it reports no backlog. */
+    int getReportedLength() {
+        return reportedLength;
+    }
+
+    void setReportedLength(int length) {
+        reportedLength = length;
+    }
+
+    /** A server that is joined knows the members, and believes no other peer. */
+    boolean isCredible() {
+        return local.isMember(peer.getName()) || !local.isJoined();
+    }
+
+    /** Adopts the peer's present connection, and forgets the reports of the former one. */
+    void resetConnection() {
+        connection = peer.getConnection();
+        peerMode = LinkMode.NONE;
+        receivedPresence = Set.of();
+        reportedLength = 0;
+        announcedTips.clear();
+    }
+}

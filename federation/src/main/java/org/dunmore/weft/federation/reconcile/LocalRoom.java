@@ -1,0 +1,23 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.runtime.NodeContext;
+
+/** This server's copy of a room: its log, who may read it, and how much of it may be sent. */
+record LocalRoom(NodeContext context, Room room, ReadRights rights, SendLimit sendLimit, PackStore packs) {
+    boolean isMember(String serverName) {
+        return rights.isJoined(serverName);
+    }
+
+    boolean isJoined() {
+        return rights.isJoined(context.getServerName());
+    }
+
+    String getServerName() {
+        return context.getServerName();
+    }
+
+    long getNow() {
+        return context.scheduler().getNow();
+    }
+}

@@ -1,0 +1,24 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** The caches, budgets and stream table that the rooms of one server share. */
+final class SharedResources {
+    /** The limit on the parts of packs that all rooms together keep for resumption. It exceeds the largest pack. */
+    private static final int PARTIAL_PACK_CACHE_BYTES = 7 << 20;
+
+    private static final int PACK_CACHE_BYTES = 2 << 20;
+
+    final StreamTable streams;
+    final LoadBudgets loadBudgets = new LoadBudgets();
+    final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
+    final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
+
+    /** When a large pack with new events was last stored in any room. */
+    long lastGapPackMillis = Scheduler.DISTANT_PAST;
+
+    SharedResources(Scheduler scheduler) {
+        streams = new StreamTable(scheduler);
+    }
+}

@@ -1,0 +1,103 @@
+package org.dunmore.weft.federation.reconcile;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.jspecify.annotations.Nullable;
+
+/** Accounts for what the inbound streams of all rooms buffer, reassemble and hash. */
+final class StreamBuffers {
+    /** Beyond this, the stream that buffers the most is restarted. */
+    private static final int MAX_BUFFERED_BYTES = 24 << 20;
+
+    /** The chunks of a closed stream are in flight for this many periods, and a slow link then drains a socket's buffer. */
+    private static final int IN_FLIGHT_PERIODS = 2;
+
+    private static final int MAX_LATE_BYTES = 256 << 10;
+
+    /** The state of a connection that has had a stream. */
+    private static final class ConnectionState {
+        boolean reassembling;
+        long lastBulkMillis = Scheduler.DISTANT_PAST;
+        long lastCloseMillis = Scheduler.DISTANT_PAST;
+        int lateBytes;
+    }
+
+    /** The one stream whose large pack is decoded and partly hashed. More would overflow the young generation. */
+    @Nullable
+    PackSource hashingStream;
+
+    final HashJobs hashJobs;
+
+    private final Scheduler scheduler;
+    private final Long2ObjectOpenHashMap<ConnectionState> connections = new Long2ObjectOpenHashMap<>();
+    private long bufferedBytes;
+
+    StreamBuffers(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        hashJobs = new HashJobs(scheduler);
+    }
+
+    void recordStreamOpened(Connection connection) {
+        connections.computeIfAbsent(connection.getId(), (long _) -> new ConnectionState());
+    }
+
+    void recordStreamClosed(Connection connection) {
+        ConnectionState state = getState(connection);
+        state.lastCloseMillis = scheduler.getNow();
+        state.lateBytes = 0;
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection.getId());
+    }
+
+    void recordBulkChunk(Connection connection) {
+        getState(connection).lastBulkMillis = scheduler.getNow();
+    }
+
+    /** Returns when the connection last carried part of a large pack or frame, behind which other rooms may have waited. */
+    long getLastBulkMillis(Connection connection) {
+        return Math.max(connection.getLastPartialFrameMillis(), getState(connection).lastBulkMillis);
+    }
+
+    void startReassembly(Connection connection) {
+        if (getState(connection).reassembling) {
+            throw new MalformedDataException("chunks of two packs are interleaved");
+        }
+        getState(connection).reassembling = true;
+    }
+
+    void endReassembly(Connection connection) {
+        getState(connection).reassembling = false;
+    }
+
+    void addBufferedBytes(int bytes) {
+        bufferedBytes += bytes;
+    }
+
+    boolean isOverLimit() {
+        return bufferedBytes > MAX_BUFFERED_BYTES;
+    }
+
+    /** Only closing the connection stops a peer that fills a shared link with chunks that nobody has asked for. */
+    void checkUnrequestedChunk(Connection connection, PackChunk chunk) {
+        ConnectionState state = connections.get(connection.getId());
+        if (state != null
+                && scheduler.getNow() - state.lastCloseMillis
+                        > IN_FLIGHT_PERIODS * connection.getPeer().getPeriodMillis()) {
+            state.lateBytes += chunk.bytes().length;
+        }
+        if (state == null || state.lateBytes > MAX_LATE_BYTES) {
+            throw new MalformedDataException("stream " + chunk.streamId() + " is not open");
+        }
+    }
+
+    private ConnectionState getState(Connection connection) {
+        return requireNonNullElseGet(connections.get(connection.getId()), ConnectionState::new);
+    }
+}

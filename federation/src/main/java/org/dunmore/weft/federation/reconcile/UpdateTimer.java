@@ -1,0 +1,54 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** When a room's links are next updated, and whether that update also recomputes the tree. */
+final class UpdateTimer {
+    /** How often a room is examined while a transfer runs or events are overdue. */
+    static final long BUSY_INTERVAL_MILLIS = 250;
+
+    private static final long ACTIVE_DISSEMINATION_INTERVAL_MILLIS = 2000;
+    private static final long COALESCE_MILLIS = 20;
+    private static final long APPEND_COALESCE_MILLIS = 250;
+
+    private final Alarm alarm;
+
+    /** New events and announcements do not change the tree, so their updates leave it alone until then. */
+    private long disseminationDueMillis;
+
+    UpdateTimer(Scheduler scheduler, Runnable update) {
+        alarm = new Alarm(scheduler, update);
+    }
+
+    void wakeNow() {
+        disseminationDueMillis = 0;
+        alarm.wakeNow();
+    }
+
+    void wakeSoon() {
+        disseminationDueMillis = 0;
+        alarm.wakeAfter(COALESCE_MILLIS);
+    }
+
+    void wakeLater() {
+        alarm.wakeAfter(2 * APPEND_COALESCE_MILLIS);
+    }
+
+    void wakeAfterAppend() {
+        alarm.wakeAfter(APPEND_COALESCE_MILLIS);
+    }
+
+    void wakeAt(long timeMillis) {
+        alarm.wakeAt(timeMillis);
+    }
+
+    long getDisseminationDueMillis() {
+        return disseminationDueMillis;
+    }
+
+    /** Records that the tree was recomputed, and that it asks for the next update at {@code nextMillis}. */
+    void recordDisseminationUpdate(long nextMillis, long now) {
+        disseminationDueMillis = Math.min(nextMillis, now + ACTIVE_DISSEMINATION_INTERVAL_MILLIS);
+    }
+}
