@@ -229,7 +229,7 @@ public final class JoinFetcher {
         /** Remembers {@code peer} for a retry, unless it is a candidate only because it happened to be connected. */
         private void recordUnreached(Peer peer) {
             RoomReplica replica = replicator.findReplica(roomId);
-            if (candidateServers.contains(peer.getName()) || (replica != null && replica.isMember(peer.getName()))) {
+            if (listNamedPeers().anyMatch(peer::equals) || (replica != null && replica.isMember(peer.getName()))) {
                 unreachedPeers.add(peer);
             }
         }
@@ -292,13 +292,17 @@ public final class JoinFetcher {
             Subscription subscription = attempt.link.getSubscription();
             replicator.openReplica(roomId);
             long eventlessMillis = now - attempt.lastEventMillis;
-            if (getRoomLength() > maxEventCount
-                    || Math.min(eventlessMillis, now - subscription.getIdleSinceMillis()) >= STALL_TIMEOUT_MILLIS) {
+            boolean stalled =
+                    Math.min(eventlessMillis, now - subscription.getIdleSinceMillis()) >= STALL_TIMEOUT_MILLIS;
+            if (getRoomLength() > maxEventCount) {
                 subscription.endJoinFetch(null);
             } else if (getRoomLength() > attempt.roomLength) {
                 scheduleCheck(new Attempt(attempt.link, attempt.number, getRoomLength(), now));
             } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS
-                    && (isJoined(roomId) || preferNamedCandidate() || eventlessMillis >= getEventTimeoutMillis())) {
+                    && (isJoined(roomId)
+                            || preferNamedCandidate()
+                            || stalled
+                            || eventlessMillis >= getEventTimeoutMillis())) {
                 requeueSource(attempt.link.getPeer(), now);
                 subscription.endJoinFetch(null);
             } else {
