@@ -12,7 +12,7 @@ these runs compared the servers' digests only.
 | `heal-pair` | The same host at 87% CPU, servers not pinned | 29.0 s | 104 an event | 27 s at most | 325 MiB |
 | `heal-150` | 19 virtual machines of 8 cores, one core a server | 51.5 s | 8,697 an event: 3.7 GB, 111 times the guard | 34.5 s median | 347 MiB |
 
-Each is one run at full size. [docs/performance.md](../docs/performance.md) has the alternating comparisons.
+Each is one run at full size. [measurements.md](measurements.md) has the alternating comparisons.
 
 Two costs dominate: a signature check on every event, and 75 copies of each side's gap over the healed link. At 10 Mbit/s those
 3.7 GB would take 25 minutes each way, so the slow-link scenarios cannot finish within their timeout on this version.

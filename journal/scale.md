@@ -1,7 +1,7 @@
 # What broke with more servers and slower links
 
 Figures are from real servers on 8-core virtual machines unless marked as simulated. Most are single runs, and several changes usually lie
-between two of them, so a difference is not the gain of one change. [performance.md](../docs/performance.md) has the present figures.
+between two of them, so a difference is not the gain of one change. [measurements.md](measurements.md) has later figures.
 
 ## Two measured commits
 
