@@ -95,7 +95,7 @@ Collections are counted from the heal step's start, up to a second before the ru
 | `9055715` | 11.3 | 20.7 | 2.2 | 71 | 235 | 93 |
 | New | **13.6** | 25.4 | 2.6 | 55 | 241 | 121 |
 
-**The new version needs a fifth more CPU there, and I have not found where.** It includes event format 2, erasure, causal resolution, recovery and the new dissemination.
+**The new version needs a fifth more CPU there.** [Later profiles](heal-cpu-by-cause.md) explain a part. The version includes event format 2, erasure, causal resolution, recovery and the new dissemination.
 Its fill was 30% slower too, which points at the live path; a slower fill can also give events more parents.
 
 ## What did not help
