@@ -150,7 +150,7 @@ class EraseCommandTest extends FederationFixture {
     private Set<String> searchDirectory(String path) {
         try {
             return FileSearch.findMatches(directory.resolve(path), SECRET);
-        } catch (IOException | RocksDBException e) {
+        } catch (IOException | UncheckedIOException | RocksDBException e) {
             throw new ConfigException("cannot search " + path, e);
         }
     }
