@@ -100,6 +100,11 @@ final class PeerComparison {
         return awaited;
     }
 
+    /** Returns whether this comparison is awaited and may still bring events of {@code roomId}. */
+    boolean isAwaitedFor(RoomId roomId) {
+        return awaited && (!listed || listRequired || isListing() || differences.containsKey(roomId));
+    }
+
     /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
     boolean isRestoring(RoomId roomId) {
         Difference difference = differences.get(roomId);

@@ -383,7 +383,7 @@ public final class RoomRecovery implements RecoveryGate {
         Stream<Peer> awaitedPeers = Stream.concat(
                 streamConnectingPeers(now),
                 comparisons.entrySet().stream()
-                        .filter(entry -> entry.getValue().isAwaited())
+                        .filter(entry -> entry.getValue().isAwaitedFor(roomId))
                         .map(Map.Entry::getKey));
         return now < lastContactMillis + CONTACT_TIMEOUT_MILLIS
                 || awaitedPeers.anyMatch(peer -> lossSuspected || members.isJoined(peer.getName()));

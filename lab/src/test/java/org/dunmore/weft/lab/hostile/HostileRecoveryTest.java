@@ -106,6 +106,26 @@ class HostileRecoveryTest {
         simulation.runUntil(() -> recovery.isReady(fixture.roomId), 3000, () -> "the room still waits");
     }
 
+    @Test
+    void roomWithoutAReachableMemberDoesNotWaitForAnotherRoom() {
+        AttackFixture fixture = new AttackFixture(1, 3, List.of(new AttackFixture.Attacker(2, _ -> new Withhold(), 2)));
+        Simulation simulation = fixture.simulation;
+        RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
+        simulation.runFor(5000);
+        SimulatedServer server = simulation.getServer(1);
+        server.kill();
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        server.start();
+        simulation.awaitResult(simulation.getUser(1).sendMessage(fixture.roomId));
+        fixture.startAttacks();
+        simulation.runFor(5000);
+        simulation.selectServers(0, 1).forEach(SimulatedServer::kill);
+        server.restoreDisk(snapshot);
+        server.start();
+
+        simulation.runUntil(simulation.getUser(1).sendMessage(roomId)::isDone, 3000, () -> "the send still waits");
+    }
+
     private static Attack dropRequests(Class<? extends Message> type) {
         return new Attack() {
             @Override

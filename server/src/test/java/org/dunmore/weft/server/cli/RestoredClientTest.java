@@ -61,6 +61,8 @@ class RestoredClientTest extends FederationFixture {
 
         assertThat(sendText(roomId, "isolated").has("event_id")).isTrue();
         assertThatThrownBy(() -> sendText(laterRoomId, "lost")).hasMessageContaining("retry later");
+        bob.post("/rooms/" + roomId + "/leave", Map.of());
+        assertThatThrownBy(() -> sendText(roomId, "left")).hasMessageNotContaining("retry later");
 
         CompletableFuture<JsonNode> response = CompletableFuture.supplyAsync(() -> sendText(laterRoomId, "lost"));
         federation.startServer("north");

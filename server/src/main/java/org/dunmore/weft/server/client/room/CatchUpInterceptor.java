@@ -6,8 +6,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -28,12 +31,14 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     private final ServerContext context;
     private final RecoveryGate recovery;
     private final SessionRouter routes;
+    private final long startWallMillis;
     private final Map<String, Integer> waitingCounts = new HashMap<>();
 
     public CatchUpInterceptor(ServerContext context, SessionRouter routes) {
         this.context = context;
         this.routes = routes;
         recovery = context.gateway().getRecovery();
+        startWallMillis = context.time().getWallMillis();
     }
 
     @Override
@@ -91,7 +96,17 @@ public final class CatchUpInterceptor implements Router.Interceptor {
 
     private boolean mayLackJoin(RoomId roomId, String userId) {
         Room room = context.rooms().findRoom(roomId);
-        return recovery.isRecovering(roomId) && (room == null || !RoomAccess.isJoined(room, userId));
+        return recovery.isRecovering(roomId)
+                && (room == null || !(RoomAccess.isJoined(room, userId) || hasNewMembership(room, userId)));
+    }
+
+    /** Returns whether this server wrote the user's member event since its start, and so after any lost join. */
+    private boolean hasNewMembership(Room room, String userId) {
+        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return event != null
+                && Identifiers.isUserOfServer(event.getSender(), context.serverName())
+                && event.getTimestamp() >= startWallMillis
+                && event.getTimestamp() <= context.time().getWallMillis();
     }
 
     /** Returns null also for a malformed ID, which the handler refuses. */
