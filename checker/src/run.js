@@ -82,6 +82,7 @@ export class Run {
   /** @param {{step: {do: string, servers?: string}, start_ms: number, end_ms: number}[]} steps */
   #readFaults(steps) {
     const snapshotTimes = new Map();
+    const killedIndexes = new Set();
     for (const { step, start_ms: stepStartMs, end_ms: stepEndMs } of steps) {
       const startMs = stepStartMs - this.clockErrorMs;
       const endMs = stepEndMs + this.clockErrorMs;
@@ -89,7 +90,9 @@ export class Run {
         const { outages, diskLosses } = this.servers[index];
         const openOutage = outages.find((outage) => outage.endMs === Infinity);
         if (["kill", "pause"].includes(step.do) && !openOutage) outages.push({ startMs, endMs: Infinity });
-        if (["start", "resume"].includes(step.do) && openOutage) openOutage.endMs = endMs;
+        if (step.do === "kill") killedIndexes.add(index);
+        if (step.do === "start") killedIndexes.delete(index);
+        if (["start", "resume"].includes(step.do) && openOutage && !killedIndexes.has(index)) openOutage.endMs = endMs;
         if (step.do === "snapshot_disk") snapshotTimes.set(index, startMs);
         if (step.do === "restore_disk") diskLosses.push({ startMs: snapshotTimes.get(index), endMs });
         if (step.do === "wipe_disk") diskLosses.push({ startMs: -Infinity, endMs });
