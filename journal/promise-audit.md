@@ -254,3 +254,65 @@ For finding 2, waiting for the seed was not enough: the directory arrives a roun
 
 A hostile scenario with skewed clocks had left 52 sends unconfirmed. In a repetition there were 54, all at the two hostile servers; the errors that I read were refused connections.
 At seed 61903, `many-rooms`, `restore-all`, `rolling-wipe`, `copy-generations`, `long-round-trip` and `power-losses` had no violation.
+
+# The fifth audit
+
+It checked bundles, attachments, search, deactivation, the web client and the status page, and then recovery beside relays and unequal links. The auditor wrote none of
+them. All runs are single, on a shared 32-core machine at a load average of 35 to 60.
+
+## What held on real servers
+
+| Promise | Input that no test had | Result |
+|---|---|---|
+| A bundle holds only what its recipient may read | A foreign room, a kick in the split, a withdrawn invite; imports by a third server and by the writer | Nothing leaked |
+| Erased text stays erased | Four older bundles with the text, imported after its erasure on three servers | Not in exports or search; `grep` found it in no purged directory or backup |
+| Only readers get a file or find a message | A stranger who cites the ID, an invitee, a late joiner under `joined`, and a banned user with `event_context` and `include_state` | Nothing leaked, but see finding 1 |
+| Erasure deletes a file | A redaction after a ban; a forwarded copy; a restored backup | Gone from every disk, with one exception under "Left open" |
+| Images are bounded | 400 MiB in a PNG's text chunk, 49 million 16-bit pixels, a GIF frame of 65,535 pixels a side | Answers within 0.8 s, at 145 MiB |
+| Deactivation ends access | An open long poll, media, search, a later invite, reactivation | Old tokens got 401, and the invite was declined |
+| The page survives an upgrade | Two messages queued by the page of 9055715; a cached page of another version | Sent once and in order; one reload, which kept the draft |
+| The status is true | Peers of 9055715, a relayed pair, a restore in a split | The wire-format, relay and recovery lines and the client's banner were right |
+| A catch-up is light for a phone | 60,001 events over 800 kbit/s | The total was always 60,001. The page read 107 kB and had at most 50 rows |
+
+## Findings
+
+| | Fault | Fix |
+|---|---|---|
+| 1 | An outsider who knew a file's ID took its URI as a display name. A reader's invite copied that name, which verified a citation | Only properties whose name ends in `url` cite a file |
+| 2 | When a server's last user left a room or was deactivated, its unopened files got 504 or 404 from then on | The citing event's server is asked even after it has left |
+| 3 | A restore gave a deactivated user's logins back | `weft restore` copies deactivations from the replaced data |
+| 4 | After a restore, an open page showed a destroyed message as "Saved" | The page reloads the room when a sync repeats its full state |
+| 5 | A withholding member held a restored server's sends for 10 s after the room was complete | A compared room waits only for the server's own events |
+| 6 | A restored server's room without a reachable member waited for all other rooms | It does not wait for a peer whose complete list has no difference in it |
+| 7 | In such a room, a user who had just left got 503 in place of 403 | A member event written since the start counts as known |
+
+Two new scenarios, `relay-failures` and `changing-links`, found the last three. Their files did not change between runs, and no other check failed.
+
+| `send_failed` | `relay-failures` | `changing-links` |
+|---|---|---|
+| At first | 38 | 9 |
+| With fix 5 | 1 | 19, of which 8 were 503 at the restored server |
+| With fixes 5 to 7 | 0 | 15; 0 with the corrected checker |
+| The same at seed 733019 | 0 | 2; 0 with the corrected checker |
+
+The last four runs had 88,895 confirmed sends, 726,280 deliveries and at most 194 MiB. The checker's fault was that a `resume` of all servers ended the outage of a killed one.
+My first two tests for finding 5 passed without the fix. In the second, the attack began a tick after the event that it should have withheld.
+
+## Changes to the checks by others
+
+| Change | Judgement |
+|---|---|
+| The simulator permits an erasure while its proof is unpublished | Accepted. It excuses a real but short difference, now listed under P6. Only `ErasureTest` checks that the queue empties |
+| `ResourceChecker` subtracts bytes relayed for a hostile server | Accepted. Hostile bytes that a relay drops can excuse as many honest ones. The limit of 10% of a link does not hold beyond a relay |
+| The checker permits 503 where a lost join permitted 403 | Accepted. It has no time limit |
+
+## Left open
+
+- If the replaced data is missing or damaged, a restore undoes later deactivations, and says so. It always undoes later password resets.
+- A file that was uploaded before a backup, and sent and erased after it, returns for up to seven days. Only its uploader can read it.
+- A server that has left a room refuses its files to servers that joined later.
+- Bundles carry no requests for erasure proofs, so a banned origin's text stays until a link returns. `weft erase` lists it.
+- Search does not equate `ß` and `ss`.
+- The restored servers of `relay-failures` still held sends for up to about 10 s, which is the runner's retry limit. Other seeds can report `send_failed`.
+- The first heals of the two scenarios took 5.5 to 24.3 s, against targets of 11 to 14 s and a bound of 60 s.
+- The timings of bundles, search and attachments, and the promises of `slow-links.md`, were not checked again.
