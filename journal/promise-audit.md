@@ -294,8 +294,9 @@ Two new scenarios, `relay-failures` and `changing-links`, found the last three. 
 | With fix 5 | 1 | 19, of which 8 were 503 at the restored server |
 | With fixes 5 to 7 | 0 | 15; 0 with the corrected checker |
 | The same at seed 733019 | 0 | 2; 0 with the corrected checker |
+| At 2eecdbc, seed 415663 | 0 | 0 |
 
-The last four runs had 88,895 confirmed sends, 726,280 deliveries and at most 194 MiB. The checker's fault was that a `resume` of all servers ended the outage of a killed one.
+The four runs before 2eecdbc with all fixes had 88,895 confirmed sends, 726,280 deliveries and at most 194 MiB. The checker's fault was that a `resume` of all servers ended the outage of a killed one. That correction had an independent review.
 My first two tests for finding 5 passed without the fix. In the second, the attack began a tick after the event that it should have withheld.
 
 ## Changes to the checks by others
