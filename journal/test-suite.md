@@ -71,6 +71,12 @@ The last run misses the limit of 15 minutes. No run was made on an idle host. Th
 most of the JVMs are short-lived. `interop` takes 269 CPU-seconds, with 76 `cluster` commands. A larger heap for Maven changed
 nothing (93 against 95 CPU-seconds for compilation and lint).
 
+## 1,500 tests
+
+At ec0a588 a run on two cores took 21:09, of which `java` took 998 s and `interop` 814 s. That is close to the stage timeout of
+1,200 s, so the timeout is 3,600 s below eight cores. On 32 busy cores the Java tests took 7:06 in one JVM and 3:23 to 3:58 in
+five. `interop` is then the longest stage, at 369 to 424 s.
+
 ## A new machine
 
 `.ci/run` in a minimal Debian 13 root with only a JDK installed its 13 packages and downloaded everything else. It found:
