@@ -27,6 +27,8 @@ import { overlapsAny } from "./run.js";
  */
 /** @typedef {{event: RoomEvent, sentMs: number, completedMs: number}} Confirmation */
 
+const CATCHING_UP_ERROR = /status 503: .*"ORG\.DUNMORE\.WEFT_CATCHING_UP"/;
+
 /** @param {Send} send @param {RoomEvent} event */
 function matchesSend(send, event) {
   if (send.room !== event.room.index || send.sender !== event.sender || send.type !== event.type) return false;
@@ -68,6 +70,8 @@ class SendChecker {
   #matched;
   /** @type {Send[]} */
   #refusedSends = [];
+  /** The sends that failed while their server was running. @type {Send[]} */
+  #failedSends = [];
   /** By room index, sender and type. @type {Map<string, boolean>} */
   #possibleRefusals = new Map();
 
@@ -97,15 +101,46 @@ class SendChecker {
     } else {
       const key = `${send.room} ${send.sender}`;
       appendToList(this.#unconfirmedSends, key, send);
-      if (!overlapsAny(server.outages, send.sent_ms, send.completed_ms)) {
-        this.#addViolation("send_failed", send, `failed while its server was running: ${send.error}`);
-      }
+      if (!overlapsAny(server.outages, send.sent_ms, send.completed_ms)) this.#failedSends.push(send);
     }
   }
 
   /** Call it after the last send, when every lost state event is known. */
-  checkRefusedSends() {
+  checkUnsuccessfulSends() {
     for (const send of this.#refusedSends) this.#checkRefused(send);
+    for (const send of this.#failedSends) this.#checkFailed(send);
+  }
+
+  /** @param {Send} send */
+  #checkFailed(send) {
+    if (CATCHING_UP_ERROR.test(send.error ?? "") && this.#mayLackJoinAfterLoss(send)) {
+      this.context.report.addCount("sends_catching_up");
+    } else this.#addViolation("send_failed", send, `failed while its server was running: ${send.error}`);
+  }
+
+  /** The disk losses of the server before `send` completed. @param {Send} send */
+  #listEarlierLosses(send) {
+    return this.context.run.servers[send.server].diskLosses.filter((loss) => loss.endMs <= send.completed_ms);
+  }
+
+  /** Whether the server has lost a disk, and may lack the room or not have the sender as joined. @param {Send} send */
+  #mayLackJoinAfterLoss(send) {
+    const { run, rooms, lostStateKeys } = this.context;
+    const losses = this.#listEarlierLosses(send);
+    if (losses.length === 0) return false;
+    if (!run.isConverged || lostStateKeys.has(`${MEMBER} ${send.sender}`)) return true;
+    const holdsJoin = (this.confirmations[send.room].get(send.server) ?? []).some(
+      ({ event, sentMs, completedMs }) =>
+        event.sender === send.sender && completedMs <= send.sent_ms && !overlapsAny(losses, sentMs, completedMs),
+    );
+    return (
+      !holdsJoin ||
+      rooms[send.room].stateGraph.table.events
+        .slice(1)
+        .some(
+          ({ type, stateKey, content }) => type === MEMBER && stateKey === send.sender && content.membership !== "join",
+        )
+    );
   }
 
   /** @param {Send} send */
@@ -114,7 +149,7 @@ class SendChecker {
     if (lostStateKeys.has(`${MEMBER} ${send.sender}`)) return;
     const room = rooms[send.room];
     // After a disk loss, a server can lack the sender's join.
-    const hasLostDisk = run.servers[send.server].diskLosses.some((loss) => loss.endMs <= send.completed_ms);
+    const hasLostDisk = this.#listEarlierLosses(send).length > 0;
     if (send.state_key !== undefined || send.type === REDACTION || hasLostDisk || !run.isConverged) return;
     const key = `${send.room} ${send.sender} ${send.type}`;
     const isPossible = this.#possibleRefusals.get(key) ?? isRefusalPossible(room, send);
@@ -190,7 +225,7 @@ class SendChecker {
 export async function checkSends(context) {
   const checker = new SendChecker(context);
   await readJsonLines(context.run.getPath("sends"), (send) => checker.checkSend(send));
-  checker.checkRefusedSends();
+  checker.checkUnsuccessfulSends();
   for (const room of context.rooms.filter(({ events }) => events.length > 0)) checker.checkUnsentEvents(room);
   return checker.confirmations;
 }

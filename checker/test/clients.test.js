@@ -106,6 +106,24 @@ testRecord("a killed server fails a send", [], ({ record }) => {
   makeUnconfirmed(record.sends[3]);
   addSteps(record, 1, 4002, ["kill", "start"]);
 });
+const CATCHING_UP = 'PUT returned status 503: {"errcode":"ORG.DUNMORE.WEFT_CATCHING_UP"}';
+const WIPE = ["kill", "wipe_disk", "start"];
+const RESTORE = ["kill", "snapshot_disk", "restore_disk", "start"];
+for (const [name, expectedChecks, actions, fields] of [
+  ["a wiped server is catching up", [], WIPE, {}],
+  ["a wiped server returns another 503", ["send_failed"], WIPE, { error: "PUT returned status 503: {}" }],
+  ["a server is catching up before its wipe", ["send_failed"], WIPE, { sent_ms: 8000, completed_ms: 8100 }],
+  ["a server is catching up without a disk loss", ["send_failed"], ["kill", "start"], {}],
+  ["a restored server that holds the sender's join is catching up", ["send_failed"], RESTORE, {}],
+  ["a restored server that may lack the sender's join is catching up", [], RESTORE, { sender: "@stranger:s1" }],
+]) {
+  testRecord(name, expectedChecks, ({ record }) => {
+    const send = { ...record.sends[3], sent_ms: 9500, completed_ms: 19500 };
+    makeUnconfirmed(send);
+    record.sends.push({ ...send, error: CATCHING_UP, ...fields });
+    addSteps(record, 1, 8500, actions);
+  });
+}
 testRecord("a member's message is refused", ["send_refused"], ({ record }) => {
   record.sends.push({ ...record.sends[3], outcome: "refused" });
 });
