@@ -37,6 +37,12 @@ In the simulator, over 10 Mbit/s and 600 ms, a wipe took 15.6 s and a restore 14
 - **Three exemptions in a burst.** A test with several restarts in minutes used them up, and the honest server was throttled. There are five, and one more in two minutes.
 - **Only a proof shows a loss.** On a fast link, replication returned the server's own event before the proof arrived, and the loss went unreported.
   The server now also compares its own chain with the one that it started with.
+- **One deadline for each peer.** A withholding peer earned time from the events that an honest peer delivered in a large room, and held
+  its small rooms for that transfer plus 10 s (`WithheldRoomTest`). Another peer's events now count only for their own room.
+- **A request timeout equal to the peer's.** In `audit/hostile-crashes` at seed 80107, sends in a held room got 503 a second before the
+  room accepted them. A request for a held room now waits 20 s.
+- **Counting every 503 as `send_failed`.** In `audit/hostile-majority` at seed 80109, two rooms of the wiped server had only withholding
+  members and never returned. The checker now permits the 503 where the server may lack the sender's join.
 
 ## Remaining weaknesses
 

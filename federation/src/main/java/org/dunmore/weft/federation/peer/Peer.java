@@ -58,6 +58,7 @@ public final class Peer {
     private boolean reportsOwnSite;
     private boolean relayed;
     private int distanceClass = -1;
+    private long deliveredEventCount;
     private final String name;
     private final long nameHash;
     private final String ownSite;
@@ -198,6 +199,15 @@ public final class Peer {
     /** Returns whether the path may be slow: its round trip is not that of a LAN, whatever the site labels. */
     public boolean isOverWan() {
         return path.isWan();
+    }
+
+    /** Returns how many events, in all rooms, this peer was the first to deliver since the start. */
+    public long getDeliveredEventCount() {
+        return deliveredEventCount;
+    }
+
+    public void recordDeliveredEvents(int eventCount) {
+        deliveredEventCount += eventCount;
     }
 
     public PeerStatus getStatus(long now) {

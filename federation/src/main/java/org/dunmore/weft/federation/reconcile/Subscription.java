@@ -256,6 +256,7 @@ public final class Subscription implements InboundStream.Listener {
         }
         long now = local.getNow();
         int newCount = packImport.getNewCount();
+        peer.recordDeliveredEvents(newCount);
         unproductiveCount = newCount > 0 ? 0 : unproductiveCount;
         boolean useful = 2 * newCount >= eventCount;
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;

@@ -31,9 +31,6 @@ final class PeerComparison {
     /** The next page is requested while fewer listed rooms than this are being restored. */
     private static final int MAX_RESTORING_ROOMS = 2 * RoomList.MAX_ROOMS;
 
-    /** The time that a peer has at first, and the most that it can have left. */
-    private static final long TIMEOUT_MILLIS = 10_000;
-
     // What a peer earns. A link of 256 kbit/s delivers faster than this.
     private static final long MILLIS_PER_ROOM = 500;
     private static final long MILLIS_PER_EVENT = 5;
@@ -44,11 +41,16 @@ final class PeerComparison {
     /** A listed room of which this server lacks events. */
     private static final class Difference {
         final ListedRoom listed;
+
+        /** Postponed by the events of this room, whichever peer delivers them. */
+        final ProgressDeadline deadline;
+
         boolean awaitsProof;
         boolean proven;
         int checkedLength;
 
-        Difference(ListedRoom listed, int checkedLength) {
+        Difference(ListedRoom listed, int checkedLength, ProgressDeadline deadline) {
+            this.deadline = deadline;
             this.listed = listed;
             this.checkedLength = checkedLength;
         }
@@ -72,9 +74,10 @@ final class PeerComparison {
     private @Nullable Connection tagsConnection;
     private boolean tagsReceived;
 
-    /** Clients wait for this peer until then at most. Only the delivery of rooms and events postpones it. */
-    private long deadlineMillis;
+    /** Applies to all rooms. Only the rooms and events that this peer itself delivers postpone it. */
+    private final ProgressDeadline deadline;
 
+    private long creditedEventCount;
     private boolean awaited = true;
 
     PeerComparison(NodeContext context, RoomRecovery recovery, RoomCompleteness completeness, Peer peer) {
@@ -82,7 +85,7 @@ final class PeerComparison {
         this.recovery = recovery;
         this.completeness = completeness;
         this.peer = peer;
-        deadlineMillis = context.scheduler().getNow() + TIMEOUT_MILLIS;
+        deadline = new ProgressDeadline(context.scheduler());
     }
 
     /** Returns whether the peer has sent a list to its end. */
@@ -102,7 +105,9 @@ final class PeerComparison {
 
     /** Returns whether this comparison is awaited and may still bring events of {@code roomId}. */
     boolean isAwaitedFor(RoomId roomId) {
-        return awaited && (!listed || listRequired || isListing() || differences.containsKey(roomId));
+        return awaited
+                && !isStalled(differences.get(roomId))
+                && (!listed || listRequired || isListing() || differences.containsKey(roomId));
     }
 
     /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
@@ -111,7 +116,7 @@ final class PeerComparison {
         boolean expectsEvents =
                 difference != null && (difference.proven || difference.awaitsProof) && !isRecovered(difference.listed);
         boolean expectsTags = needsTags() && completeness.wasIncomplete(roomId) && creditedRoomIds.contains(roomId);
-        return awaited && (expectsEvents || expectsTags);
+        return awaited && !isStalled(difference) && (expectsEvents || expectsTags);
     }
 
     /** Returns whether returned transaction tags are the first answer to a request. */
@@ -134,7 +139,7 @@ final class PeerComparison {
     /** Removes the differences that have been fetched, applies the timeout, and requests the next page if it is due. */
     void advanceComparison(long now) {
         differences.values().removeIf(this::checkDifference);
-        boolean stalled = now >= deadlineMillis;
+        boolean stalled = deadline.hasExpired() && differences.values().stream().allMatch(this::isStalled);
         if (stalled) {
             // The room's ordinary replication fetches the rest, and RoomCompleteness keeps what is proven to be
             // missing.
@@ -217,9 +222,8 @@ final class PeerComparison {
                         && (!listed || differences.values().stream().anyMatch(difference -> difference.awaitsProof)));
     }
 
-    private void postponeDeadline(long millis) {
-        long now = context.scheduler().getNow();
-        deadlineMillis = Math.min(Math.max(deadlineMillis, now) + millis, now + TIMEOUT_MILLIS);
+    private boolean isStalled(@Nullable Difference difference) {
+        return deadline.hasExpired() && (difference == null || difference.deadline.hasExpired());
     }
 
     private boolean needsTags() {
@@ -257,7 +261,8 @@ final class PeerComparison {
             completeness.recordCompared(roomId, peer);
             return;
         }
-        Difference difference = new Difference(entry, room == null ? 0 : room.getLength());
+        Difference difference =
+                new Difference(entry, room == null ? 0 : room.getLength(), new ProgressDeadline(deadline));
         difference.awaitsProof = !holdsOwnEvent(entry);
         if (difference.awaitsProof) {
             connection.sendMessage(new RoomProofRequest(roomId));
@@ -269,7 +274,7 @@ final class PeerComparison {
 
     private void creditRoom(Connection connection, RoomId roomId) {
         if (creditedRoomIds.add(roomId)) {
-            postponeDeadline(MILLIS_PER_ROOM);
+            deadline.addMillis(MILLIS_PER_ROOM);
             connection.grantRoomAllowance(1);
         }
     }
@@ -283,7 +288,11 @@ final class PeerComparison {
         }
         // Once another member has confirmed the room, its live events are no sign that this peer delivers.
         if (completeness.isUncompared(roomId)) {
-            postponeDeadline(MILLIS_PER_EVENT * (room.getLength() - difference.checkedLength));
+            int newEventCount = room.getLength() - difference.checkedLength;
+            difference.deadline.addMillis(MILLIS_PER_EVENT * newEventCount);
+            long deliveredCount = Math.min(newEventCount, peer.getDeliveredEventCount() - creditedEventCount);
+            creditedEventCount += deliveredCount;
+            deadline.addMillis(MILLIS_PER_EVENT * deliveredCount);
         }
         difference.checkedLength = room.getLength();
         checkOwnChain(room);

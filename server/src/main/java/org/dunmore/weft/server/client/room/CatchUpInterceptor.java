@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a server that may have started from an old or empty disk from answering with data that it has yet to fetch. */
 public final class CatchUpInterceptor implements Router.Interceptor {
     private static final long WAIT_TIMEOUT_MILLIS = 10_000;
+
+    /** Exceeds the timeout of a peer that delivers nothing, so that such a peer delays a request but does not fail it. */
+    private static final long HELD_ROOM_TIMEOUT_MILLIS = 20_000;
+
     private static final long RETRY_AFTER_MILLIS = 1000;
     private static final String ANONYMOUS_USER_ID = "";
     private static final int MAX_WAITING_REQUESTS_PER_USER = 256;
@@ -72,9 +76,11 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     }
 
     private CompletableFuture<Void> awaitReady(@Nullable RoomId roomId, String userId) {
+        boolean held = roomId != null && context.rooms().findRoom(roomId) != null;
+        long timeoutMillis = held ? HELD_ROOM_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS;
         return recovery.isReady(roomId)
                 ? CompletableFuture.completedFuture(null)
-                : awaitCondition(userId, () -> recovery.awaitReady(roomId, WAIT_TIMEOUT_MILLIS));
+                : awaitCondition(userId, () -> recovery.awaitReady(roomId, timeoutMillis));
     }
 
     private CompletableFuture<Void> awaitCondition(String userId, Supplier<CompletableFuture<Boolean>> condition) {
