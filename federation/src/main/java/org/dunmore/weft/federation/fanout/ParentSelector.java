@@ -299,7 +299,8 @@ final class ParentSelector {
         if (preferred.equals(parent) || !preferred.isConnected()) {
             return;
         }
-        boolean idle = !replica.isGapReported()
+        boolean idle = !replica.isReceiving()
+                && !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                 && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
         if (isWorthExchanging(parent, preferred, idle, now)) {
@@ -392,7 +393,7 @@ final class ParentSelector {
 
     /** Only the top member of a site knows which of the site's links are in use, so it gets time to answer too. */
     private boolean awaitsTopOfSite(Peer peer, long now) {
-        return rankedMembers.size() >= LARGE_ROOM_SIZE
+        return getParentPriority() == DialPriority.GAP
                 && getRankInSite(peer) > 0
                 && now - peer.getRecoveredMillis() < peer.getPeriodMillis();
     }

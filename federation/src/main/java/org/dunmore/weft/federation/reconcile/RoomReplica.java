@@ -204,7 +204,7 @@ public final class RoomReplica {
     }
 
     /** Returns whether a stream has not yet caught up. */
-    boolean isReceiving() {
+    public boolean isReceiving() {
         return inboundStreams.isReceiving();
     }
 
