@@ -51,6 +51,7 @@ final class ParentSelector {
 
     private static final long MIN_DEMOTION_MILLIS = 30_000;
     private static final long MAX_DEMOTION_MILLIS = 3_600_000;
+    private static final long HEAL_CHECK_MILLIS = 60_000;
     private static final long RECOVERY_MILLIS = 15_000;
 
     private final NodeContext context;
@@ -102,8 +103,8 @@ final class ParentSelector {
         ranking = new MemberRanking(replica.getRoom().getId(), self, rankedMembers);
     }
 
-    /** Updates the parent and the neighbors, and returns when to call again. */
-    long updateSelection(long now) {
+    /** Updates the parent and the neighbors, and returns when to call again. Absent members last returned at {@code healMillis}. */
+    long updateSelection(long healMillis, long now) {
         if (!replica.isJoined()) {
             parent = null;
             siteRank = 0;
@@ -121,11 +122,10 @@ final class ParentSelector {
                 .filter(peer -> !peer.isShared() && !peer.isUnreachable() && !peer.isOverdue() && !isDemoted(peer, now))
                 .count();
         remoteSites = mayLinkToOtherSites() ? RemoteSites.groupMembers(ranking.getRankedMembers()) : List.of();
-        lazyPriority =
-                neighbors.stream().anyMatch(peer -> peer.isConnected() && !peer.equals(parent) && peer.isShared())
-                        ? DialPriority.LAZY
-                        : DialPriority.FIRST_LAZY;
-        neighbors = selectNeighbors(now);
+        lazyPriority = neighbors.stream().anyMatch(peer -> checksParent(peer, healMillis, now))
+                ? DialPriority.LAZY
+                : DialPriority.FIRST_LAZY;
+        neighbors = selectNeighbors(healMillis, now);
         updateParent(now);
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
@@ -144,6 +144,16 @@ final class ParentSelector {
                 && (neighbors.isEmpty() || neighbors.getFirst().equals(parent))
                 && neighbors.size() == Math.min(NEIGHBOR_COUNT, candidates.size());
         return settled ? Scheduler.NEVER : now + ConnectionPlanner.LEASE_MILLIS / 2;
+    }
+
+    /** Returns whether {@code peer} has a lazy link to another site. One from before a recent heal does not cross the cut. */
+    private boolean checksParent(Peer peer, long healMillis, long now) {
+        Connection connection = peer.getConnection();
+        return connection != null
+                && peer.isShared()
+                && !peer.equals(parent)
+                && (now - healMillis > HEAL_CHECK_MILLIS
+                        || connection.getOpenedMillis() > healMillis - RECOVERY_MILLIS);
     }
 
     LinkMode getLinkMode(Peer peer) {
@@ -218,7 +228,7 @@ final class ParentSelector {
     }
 
     /** Returns the nearest usable candidates in order of preference, and probes those that could be better. */
-    private List<Peer> selectNeighbors(long now) {
+    private List<Peer> selectNeighbors(long healMillis, long now) {
         List<Peer> usable = new ArrayList<>();
         List<Peer> failed = new ArrayList<>();
         // In a heal an overdue neighbor may only be busy. It stays the parent, and the fetch scheduler goes around it.
@@ -246,7 +256,11 @@ final class ParentSelector {
             boolean likelyParent = orphaned
                     ? getRankInSite(candidate) < NEIGHBOR_COUNT
                     : nearCount == 0 && candidate.getDistanceClass() == 0;
-            planner.requestProbe(candidate, likelyParent ? getParentPriority() : lazyPriority);
+            // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
+            boolean outdated =
+                    lazyPriority == DialPriority.FIRST_LAZY && candidate.getLastFailedAttemptMillis() < healMillis;
+            planner.requestProbe(
+                    candidate, likelyParent ? getParentPriority() : outdated ? DialPriority.REQUIRED : lazyPriority);
         }
         usable.sort(Comparator.comparing((Peer peer) -> isDemoted(peer, now))
                 .thenComparing(Peer::isShared)

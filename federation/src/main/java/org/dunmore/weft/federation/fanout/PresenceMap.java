@@ -25,12 +25,18 @@ final class PresenceMap {
     private Map<RoomLink, Set<Integer>> reports = Map.of();
     private List<Peer> members = List.of();
     private Map<Peer, Absence> absences = Map.of();
+    private long lastReturnMillis = Scheduler.DISTANT_PAST;
     private long lastChangeMillis = Scheduler.DISTANT_PAST;
 
     PresenceMap(Scheduler scheduler, RoomReplica replica, Peer self) {
         this.scheduler = scheduler;
         this.replica = replica;
         ownHash = getHash(self);
+    }
+
+    /** Returns when an absent member last returned. */
+    long getLastReturnMillis() {
+        return lastReturnMillis;
     }
 
     Map<Peer, Absence> getAbsences() {
@@ -83,6 +89,7 @@ final class PresenceMap {
                 currentAbsences.put(member, absences.getOrDefault(member, new Absence(now, scheduler.getWallMillis())));
             }
         }
+        lastReturnMillis = currentAbsences.size() < absences.size() ? now : lastReturnMillis;
         absences = currentAbsences;
     }
 

@@ -47,7 +47,7 @@ public final class TreeDissemination implements Dissemination {
 
     @Override
     public long updateLinks(long now) {
-        long nextMillis = selector.updateSelection(now);
+        long nextMillis = selector.updateSelection(presence.getLastReturnMillis(), now);
         if (!replica.isJoined()) {
             replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
             return nextMillis;

@@ -254,8 +254,8 @@ public final class ConnectionPlanner {
         boolean overdue = priority == DialPriority.FIRST_LAZY
                 && !metered
                 && !need.isRetry()
-                && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis()) >= FIRST_LAZY_TIMEOUT_MILLIS
-                && uplink.hasRateEvidence()
+                && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis())
+                        >= (uplink.hasRateEvidence() ? 1 : 2) * FIRST_LAZY_TIMEOUT_MILLIS
                 && overdueLinkBytes.getAvailableMillis(now) == now;
         if (overdue) {
             overdueLinkBytes.spendTokens(now, cost.serverBytes());
