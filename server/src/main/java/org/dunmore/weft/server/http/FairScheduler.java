@@ -31,7 +31,10 @@ public final class FairScheduler {
      */
     private static final long MAX_TASK_MILLIS = 10;
 
-    private static final int OVERRUN_BURST_MILLIS = 50;
+    /** A task or turn that takes longer has spanned a pause of the process, for which no client is charged. */
+ private static final long MAX_WORK_NANOS = MILLISECONDS.toNanos(1000);
+
+ private static final int OVERRUN_BURST_MILLIS = 50;
     private static final int OVERRUN_MILLIS_PER_SECOND = 500;
     private static final int MAX_IDLE_CLIENTS = 4096;
 
@@ -120,7 +123,7 @@ public final class FairScheduler {
             clientsById.remove(idleClients.removeFirst().id);
         }
         scheduled = false;
-        long pauseNanos = pausePolicy.applyAsLong(getNanos() - startNanos);
+        long pauseNanos = pausePolicy.applyAsLong(measureWorkNanos(startNanos));
         paused = pauseNanos > 0;
         if (paused) {
             var _ = eventLoop.schedule(this::endPause, pauseNanos, NANOSECONDS);
@@ -133,7 +136,9 @@ public final class FairScheduler {
         scheduleTurn();
     }
 
-    private long getNanos() {
+    private long measureWorkNanos(long startNanos) { return Math.min(getNanos() - startNanos, MAX_WORK_NANOS); }
+
+ private long getNanos() {
         return eventLoop.ticker().nanoTime();
     }
 
@@ -163,13 +168,13 @@ public final class FairScheduler {
                 // The event loop treats its own tasks likewise. Propagation would stop the tasks of all clients.
                 LOG.error("a task of client {} failed", id, e);
             }
-            long endNanos = getNanos();
-            long overrunMillis = NANOSECONDS.toMillis(endNanos - startNanos) - MAX_TASK_MILLIS;
+            long workNanos = measureWorkNanos(startNanos);
+            long overrunMillis = NANOSECONDS.toMillis(workNanos) - MAX_TASK_MILLIS;
             if (overrunMillis > 0) {
-                chargeOverrun(NANOSECONDS.toMillis(endNanos), overrunMillis);
+                chargeOverrun(NANOSECONDS.toMillis(getNanos()), overrunMillis);
             }
             markIfIdle();
-            return NANOSECONDS.toMicros(endNanos - startNanos);
+            return NANOSECONDS.toMicros(workNanos);
         }
 
         void markIfIdle() {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.http;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,7 +56,16 @@ class FairSchedulerTest {
     }
 
     @Test
-    void longTaskSuspendsOnlyItsClient() {
+    void pauseOfTheProcessSuspendsAClientForTwoSecondsAtMost() {
+        appendTasks("@paused", 1, 70_000_000);
+        appendTasks("@paused", 1, 100);
+        runTurns(2);
+        channel.advanceTimeBy(2, TimeUnit.SECONDS);
+        runTurns(2);
+        assertThat(completedTasks).containsExactly("@paused", "@paused");
+    }
+
+    @Test void longTaskSuspendsOnlyItsClient() {
         appendTasks("@slow", 2, 200_000);
         runTurns(5);
         appendTasks("@other", 1, 100);
