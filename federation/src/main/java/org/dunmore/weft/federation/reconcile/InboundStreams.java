@@ -120,9 +120,10 @@ final class InboundStreams {
     /** Returns whether a stream from {@code peer} would share its link with one that is delivering a gap. */
     boolean isFetchingGapFromSiteOf(Peer peer) {
         return peer.isShared()
-                && local.getNow() - fetchScheduler.getLastGapPackMillis() < peer.getPeriodMillis()
                 && streams.stream()
                         .anyMatch(stream -> stream.isReceivingGap()
+                                && local.getNow() - Math.max(fetchScheduler.getLastGapPackMillis(), stream.openedMillis)
+                                        < peer.getPeriodMillis()
                                 && stream.link.getPeer().getSite().equals(peer.getSite()));
     }
 }
