@@ -33,6 +33,18 @@ with at most 60 servers, no hostile member and no one-pair heal.
 
 On real servers `unequal-links` then took 12.6 s.
 
+`field-federation` ran three times on 400 real servers. Its tail is small rooms that wait for a lazy link across the healed cut, on thin links that are full of upkeep.
+
+| Commit | Heal |
+|---|---|
+| `4107932` | None in 120 s |
+| `d8045fd` | 58.8 s |
+| `16fe2b6` | 43.9 s, without the checker |
+
+Three rules came from those runs. A lazy link from before a heal does not count as a room's first, since it does not cross the cut. A failure from before the heal is probed again
+urgently, since among 400 servers' optional retries it stood for minutes. And an overdue first lazy link bypasses the budget even without evidence of the link's rate.
+
+
 ## Wrong guesses and failures
 
 - **Only a trial tells a trickle from a thin link.** True, but on 32 kbit/s the trials took the link, which made every source look slow and caused more trials.
