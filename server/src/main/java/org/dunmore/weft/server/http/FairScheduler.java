@@ -32,9 +32,9 @@ public final class FairScheduler {
     private static final long MAX_TASK_MILLIS = 10;
 
     /** A task or turn that takes longer has spanned a pause of the process, for which no client is charged. */
- private static final long MAX_WORK_NANOS = MILLISECONDS.toNanos(1000);
+    private static final long MAX_WORK_NANOS = MILLISECONDS.toNanos(1000);
 
- private static final int OVERRUN_BURST_MILLIS = 50;
+    private static final int OVERRUN_BURST_MILLIS = 50;
     private static final int OVERRUN_MILLIS_PER_SECOND = 500;
     private static final int MAX_IDLE_CLIENTS = 4096;
 
@@ -136,9 +136,11 @@ public final class FairScheduler {
         scheduleTurn();
     }
 
-    private long measureWorkNanos(long startNanos) { return Math.min(getNanos() - startNanos, MAX_WORK_NANOS); }
+    private long measureWorkNanos(long startNanos) {
+        return Math.min(getNanos() - startNanos, MAX_WORK_NANOS);
+    }
 
- private long getNanos() {
+    private long getNanos() {
         return eventLoop.ticker().nanoTime();
     }
 

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.http;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +65,8 @@ class FairSchedulerTest {
         assertThat(completedTasks).containsExactly("@paused", "@paused");
     }
 
-    @Test void longTaskSuspendsOnlyItsClient() {
+    @Test
+    void longTaskSuspendsOnlyItsClient() {
         appendTasks("@slow", 2, 200_000);
         runTurns(5);
         appendTasks("@other", 1, 100);
