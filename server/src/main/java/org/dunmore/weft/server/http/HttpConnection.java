@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.server.transport.Sockets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,13 +31,6 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int MAX_PIPELINED_REQUESTS = 64;
-    /** Netty's decoder never shrinks its line buffer, so a connection is closed after a longer head. */
-    private static final int MAX_KEEP_ALIVE_HEAD_BYTES = 4 << 10;
-
-    /** A body may have this many chunks of any size. Each takes microseconds to decode, however small it is. */
-    private static final int FREE_CHUNK_COUNT = 128;
-
-    private static final int MIN_MEAN_CHUNK_BYTES = 64;
     private static final long BUSY_RETRY_MILLIS = 1000;
 
     /** Reading pauses while a {@link BodySink} buffers this much. Each such amount also restarts the timeout. */
@@ -136,10 +127,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.refusal = new MatrixException(400, "M_UNKNOWN", "malformed HTTP request, or its head is too long");
             finishRequest(exchange);
         } else if (message instanceof HttpContent content) {
-            exchange.chunkCreditBytes += byteCount - MIN_MEAN_CHUNK_BYTES;
-            if (exchange.isChunked && exchange.chunkCreditBytes < 0) {
-                closeWithError(MatrixException.createTooLargeError("the request body exceeds " + FREE_CHUNK_COUNT
-                        + " chunks plus one for every " + MIN_MEAN_CHUNK_BYTES + " bytes"));
+            MatrixException chunkError = exchange.recordChunk(byteCount);
+            if (chunkError != null) {
+                closeWithError(chunkError);
                 return;
             }
             appendBody(exchange, content);
@@ -493,32 +483,5 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return head.totalSize();
         }
         return message instanceof HttpContent content ? content.content().readableBytes() : 0;
-    }
-
-    /** A request, from its first byte until its handler starts. */
-    private static final class Exchange {
-        final int headBytes;
-        final Request request;
-        final String clientId;
-        final boolean acceptsChunks;
-        final ByteWriter body = new ByteWriter(0);
-        final boolean isChunked;
-        long chunkCreditBytes = FREE_CHUNK_COUNT * MIN_MEAN_CHUNK_BYTES;
-        long streamedBytes;
-        boolean keepAlive;
-
-        @Nullable
-        MatrixException refusal;
-
-        Exchange(HttpRequest head, int headBytes, Request request, String clientId) {
-            this.headBytes = headBytes;
-            this.request = request;
-            this.clientId = clientId;
-            isChunked = HttpUtil.isTransferEncodingChunked(head);
-            acceptsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
-            keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
-                    && head.protocolVersion().isKeepAliveDefault()
-                    && HttpUtil.isKeepAlive(head);
-        }
     }
 }
