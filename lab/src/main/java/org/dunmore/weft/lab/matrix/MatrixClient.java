@@ -121,6 +121,18 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
         return endpoint.sendRequest(HttpMethod.GET, PREFIX + "/sync" + query, accessToken, NO_BODY, reader);
     }
 
+    /** Uploads {@code content} and returns its {@code mxc} URI. */
+    public CompletableFuture<String> uploadFile(byte[] content) {
+        return endpoint.sendRequest(HttpMethod.POST, "/_matrix/media/v3/upload", accessToken, content)
+                .thenApply(response -> readField(response, "content_uri"));
+    }
+
+    /** Fails with status 504 if the file has not reached the server after {@code timeoutMillis}. */
+    public CompletableFuture<byte[]> downloadFile(String uri, int timeoutMillis) {
+        String path = uri.replace("mxc://", "/_matrix/client/v1/media/download/") + "?timeout_ms=" + timeoutMillis;
+        return endpoint.sendRequest(HttpMethod.GET, path, accessToken, NO_BODY);
+    }
+
     public static String encodeSegment(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
@@ -131,8 +143,11 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
 
     private CompletableFuture<String> requestField(HttpMethod method, String path, JsonNode body, String field) {
         return endpoint.sendRequest(method, PREFIX + path, accessToken, encodeJson(body))
-                .thenApply(response ->
-                        JsonMapper.shared().readTree(response).required(field).asString());
+                .thenApply(response -> readField(response, field));
+    }
+
+    private static String readField(byte[] response, String field) {
+        return JsonMapper.shared().readTree(response).required(field).asString();
     }
 
     private static byte[] encodeJson(JsonNode body) {

@@ -52,7 +52,10 @@ final class RoomSetup {
         joinRooms(true);
         joinRooms(false);
         context.printProgress("joined the rooms");
+        awaitEqualRooms();
+    }
 
+    void awaitEqualRooms() throws IOException {
         List<DigestComparison.Group> groups = context.getRooms().stream()
                 .map(room -> new DigestComparison.Group(room.index(), room.servers()))
                 .toList();

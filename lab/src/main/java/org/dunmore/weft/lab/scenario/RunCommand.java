@@ -98,13 +98,24 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--concurrent-fills", description = "Run consecutive fill steps at the same time.")
     private boolean runsFillsConcurrently;
 
+    @Option(
+            names = "--pending-attachments",
+            paramLabel = "MB",
+            description = "Upload files on the first side of the first cut, and request them on the others during it.")
+    private int attachmentMegabytes;
+
     @Option(names = "--external-links", description = "The network between the hosts provides the scenario's links.")
     private boolean externalLinks;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = readScenario();
-        ScenarioRun.Options options = new ScenarioRun.Options(parseSyncClients(), runsFillsConcurrently, !skipsChecker);
+        if (attachmentMegabytes < 0) {
+            throw new IllegalArgumentException(
+                    "--pending-attachments is " + attachmentMegabytes + ", expected at least 0");
+        }
+        ScenarioRun.Options options = new ScenarioRun.Options(
+                parseSyncClients(), runsFillsConcurrently, !skipsChecker, attachmentMegabytes * 1_000_000L);
 
         Checker checker = Checker.findChecker();
         Files.createDirectories(requireNonNull(reportFile.toAbsolutePath().getParent()));

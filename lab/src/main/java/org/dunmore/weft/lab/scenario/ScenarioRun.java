@@ -12,6 +12,7 @@ import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.cluster.ResourceUsage;
 import org.dunmore.weft.lab.cluster.ServerEndpoint;
 import org.dunmore.weft.lab.load.Accounts;
+import org.dunmore.weft.lab.load.Attachments;
 import org.dunmore.weft.lab.load.EventSender;
 import org.dunmore.weft.lab.load.EventTable;
 import org.dunmore.weft.lab.load.GapMeter;
@@ -32,7 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One host's part of a run on a started cluster: set-up, steps, audit and the run record. */
 final class ScenarioRun {
-    record Options(int syncClientsPerServer, boolean runsFillsConcurrently, boolean runsChecker) {}
+    record Options(
+            int syncClientsPerServer, boolean runsFillsConcurrently, boolean runsChecker, long attachmentBytes) {}
 
     private final RunContext context;
     private final Path runDirectory;
@@ -74,10 +76,16 @@ final class ScenarioRun {
             TrafficGenerator traffic = new TrafficGenerator(
                     scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock, retractions);
             SyncClients syncClients = new SyncClients(accounts, table, latencies, clock);
+            PendingAttachments attachments = new PendingAttachments(context, new Attachments(accounts, sender, clock));
             executor = new StepExecutor(
-                    context, new StepExecutor.Clients(traffic, syncClients, ledger, latencies, gapMeter), report);
+                    context,
+                    new StepExecutor.Clients(traffic, syncClients, ledger, latencies, gapMeter, attachments),
+                    report);
             try (syncClients) {
                 syncClients.startClients(options.syncClientsPerServer);
+                if (options.attachmentBytes > 0) {
+                    attachments.sendFiles(options.attachmentBytes);
+                }
                 setupSeconds = RunContext.convertToSeconds(context.hosts().awaitBarrier() - startMicros);
                 context.printProgress("set-up took " + setupSeconds + " s");
                 UsageMeter meter = new UsageMeter(context);

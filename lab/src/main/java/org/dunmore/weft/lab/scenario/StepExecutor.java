@@ -50,7 +50,8 @@ final class StepExecutor {
             SyncClients syncClients,
             SendLedger ledger,
             LatencyRecorder latencies,
-            GapMeter gapMeter) {}
+            GapMeter gapMeter,
+            PendingAttachments attachments) {}
 
     /** The start of the next await's clock. */
     private record HealClock(long startMicros, UsageMeter meter) {}
@@ -275,6 +276,7 @@ final class StepExecutor {
         changeTopology(topology.withCut(cut.groups()), true);
         restartHealClock();
         cluster.cutGroups(cut.groups(), cut.oneWay());
+        clients.attachments.requestFiles(cut);
     }
 
     private void blockPairs(Step.Block block) throws IOException {
