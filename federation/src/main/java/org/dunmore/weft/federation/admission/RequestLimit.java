@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.admission;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.Link;
+import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
@@ -19,12 +20,13 @@ public final class RequestLimit {
 
     private final TokenBucket tokens = new TokenBucket(REQUESTS_PER_SECOND, REQUEST_BURST);
 
-    /** Counts {@code message}, and returns false if the peer has exceeded the limit. */
-    public boolean admitMessage(RoomMessage message, boolean longRoundTrip, long now) {
+    /** Counts {@code message}, and returns false if the peer has exceeded the limit. An honest peer can have dozens of offers, so those count only {@code onProbation}. */
+    public boolean admitMessage(RoomMessage message, boolean longRoundTrip, boolean onProbation, long now) {
         int requestCount = switch (message) {
             case Subscribe _, HeadsRequest _, Link _, UnknownRoom _ -> 1;
 
             case Announce announce when longRoundTrip -> 1 + announce.tips().size() / TIPS_PER_REQUEST;
+            case Offer _ when onProbation -> 1;
             default -> 0;
         };
         tokens.spendTokens(now, requestCount * (longRoundTrip ? LONG_ROUND_TRIP_WEIGHT : 1));

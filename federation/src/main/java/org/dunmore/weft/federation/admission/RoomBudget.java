@@ -14,7 +14,12 @@ public final class RoomBudget {
     private static final long OWN_FORK_EXPIRY_MILLIS = 3_600_000;
     private static final long MAX_FORK_DELAY_MILLIS = 3_600_000;
 
+    // A fork that only the peer knows can make it send again what this server holds.
+    private static final int MAX_REPLAYED_BYTES = 512 << 10;
+    private static final int REPLAYED_BYTES_PER_SECOND = 1000;
+
     private final Backoff faults = new Backoff(1000, 300_000);
+    private final TokenBucket replayedBytes = new TokenBucket(REPLAYED_BYTES_PER_SECOND, MAX_REPLAYED_BYTES);
     private long suspendedUntil = Scheduler.DISTANT_PAST;
     private String evidence = "";
     private long ownForkCount;
@@ -31,11 +36,16 @@ public final class RoomBudget {
         return evidence;
     }
 
-    /** Suspends the peer for a time that doubles with each fault. */
-    public void recordFault(long now, String cause) {
-        faults.recordFailure(now);
-
+    /** Suspends the peer for {@code initialSeconds}, and twice as long after each further fault. */
+    public void recordFault(long now, int initialSeconds, String cause) {
+        faults.recordFailure(now, initialSeconds);
         suspendPeer(faults.getEndMillis(), cause);
+    }
+
+    /** Counts a pack of events that this server held before it subscribed, and returns whether those exceed the limit. */
+    public boolean recordReplay(int byteCount, long now) {
+        replayedBytes.spendTokens(now, byteCount);
+        return replayedBytes.getAvailableMillis(now) > now;
     }
 
     /** Counts forks that the peer delivered in its own chain. Beyond the free ones, each doubles the delay. */

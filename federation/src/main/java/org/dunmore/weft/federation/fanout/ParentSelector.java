@@ -208,7 +208,8 @@ final class ParentSelector {
 
     boolean isDemoted(Peer peer, long now) {
         Backoff demotion = demotions.get(peer);
-        return now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
+        return peer.isOnProbation(now)
+                || now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
                 || (demotion != null && now < demotion.getEndMillis());
     }
 

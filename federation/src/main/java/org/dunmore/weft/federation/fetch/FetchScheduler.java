@@ -39,7 +39,9 @@ public final class FetchScheduler {
         /** This server has chosen the peer because the tree does not reach it. */
         BRIDGE,
         /** The two are members and happen to be connected. Such pairs are numerous. */
-        CONNECTED
+        CONNECTED,
+        /** The peer has a proven fault. It is tried only when nothing else delivers. */
+        ON_PROBATION
     }
 
     /** A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}. */
@@ -127,6 +129,9 @@ public final class FetchScheduler {
         if (isStalled(candidate, target, room, now)) {
             return candidate.relation == Relation.OFFER ? FetchReason.OFFER : FetchReason.STALLED_SOURCE;
         }
+        if (candidate.relation == Relation.ON_PROBATION) {
+            return null;
+        }
         if (target != null && room.lastBusyMillis < now && isUnusedLinkWorthTrying(candidate, target, room, now)) {
             return FetchReason.UNUSED_LINK;
         }
@@ -136,7 +141,9 @@ public final class FetchScheduler {
     private boolean isStalled(Candidate candidate, @Nullable FetchTarget target, RoomState room, long now) {
         Peer peer = candidate.source.getPeer();
         long periodMillis = peer.getPeriodMillis();
+        boolean lastResort = candidate.relation.compareTo(Relation.CONNECTED) >= 0;
         if (room.sourceOverdue
+                && candidate.relation != Relation.ON_PROBATION
                 && target != null
                 && periodMillis <= MAX_FAILOVER_PERIOD_ROUND_TRIPS * peer.getMinRoundTripMillis()
                 && !peer.isOverdue()) {
@@ -144,9 +151,8 @@ public final class FetchScheduler {
             return true;
         }
         // The servers of a site share its links, so they take turns by rank. Twice as many start in each turn.
-        double turn = (candidate.relation == Relation.CONNECTED ? 3 : 1)
-                + StrictMath.log1p(getRank(candidate, room)) / StrictMath.log(2);
-        boolean mayBeLarge = target != null || (room.gapReported && candidate.relation == Relation.CONNECTED);
+        double turn = (lastResort ? 3 : 1) + StrictMath.log1p(getRank(candidate, room)) / StrictMath.log(2);
+        boolean mayBeLarge = target != null || (room.gapReported && lastResort);
         long turnMillis = periodMillis;
         if (room.gapReported && mayBeLarge) {
             // A relay passes on only whole packs, and one pack can fill a slow link for long.

@@ -25,6 +25,8 @@ public final class Peer {
     private static final long MIN_REFUSAL_MILLIS = 1000;
     private static final long MAX_REFUSAL_MILLIS = 300_000;
 
+    private static final long PROBATION_MILLIS = 300_000;
+
     final FairQueue.Account inboundAccount = new FairQueue.Account();
     final FairQueue.Account outboundAccount = new FairQueue.Account();
 
@@ -59,6 +61,7 @@ public final class Peer {
     private boolean relayed;
     private int distanceClass = -1;
     private long deliveredEventCount;
+    private long penaltyEndMillis = Scheduler.DISTANT_PAST;
     private final String name;
     private final long nameHash;
     private final String ownSite;
@@ -208,6 +211,16 @@ public final class Peer {
 
     public void recordDeliveredEvents(int eventCount) {
         deliveredEventCount += eventCount;
+    }
+
+    /** Records a fault that no delay or loss explains, for which one room has suspended the peer until {@code endMillis}. */
+    public void recordProvenFault(long endMillis) {
+        penaltyEndMillis = Math.max(penaltyEndMillis, endMillis);
+    }
+
+    /** Returns whether the peer was lately suspended or refused for a proven fault. No room then relies on it. */
+    public boolean isOnProbation(long now) {
+        return now - Math.max(penaltyEndMillis, protocolFaults.getEndMillis()) < PROBATION_MILLIS;
     }
 
     public PeerStatus getStatus(long now) {

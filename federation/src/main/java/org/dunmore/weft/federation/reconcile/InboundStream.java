@@ -55,7 +55,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
         void resynchronizeStream(String cause);
 
-        void recordFault(String cause);
+        void recordProvenFault(String cause);
     }
 
     /** A whole pack, or a status if {@code status} is not null. */
@@ -333,7 +333,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             if (LivePackCodec.isLivePack(item.bytes) && isCaughtUp()) {
                 listener.resynchronizeStream(cause);
             } else {
-                listener.recordFault(cause);
+                listener.recordProvenFault(cause);
             }
         }
         cost += packImport == null ? HashJobs.UNDECODED_PACK_COST : packImport.takeCost();

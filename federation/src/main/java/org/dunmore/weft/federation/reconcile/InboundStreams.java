@@ -62,6 +62,10 @@ final class InboundStreams {
         }
     }
 
+    int countServersOnLinkTo(Peer peer) {
+        return peer.isShared() ? sites.getOwnSiteSize() : 1;
+    }
+
     byte @Nullable [] takePartialPack() {
         return shared.partialPacks.remove(local.room().getNumber(), 0);
     }

@@ -57,6 +57,10 @@ public final class LinkState {
         return budget.getSuspendedUntil() > local.getNow();
     }
 
+    boolean isOnProbation() {
+        return peer.isOnProbation(local.getNow());
+    }
+
     /** Returns the higher of the two sides' modes. That of a peer that is not a member counts for nothing. */
     public LinkMode getMode() {
         return peerMode.compareTo(ownMode) > 0 && local.isMember(peer.getName()) ? peerMode : ownMode;
@@ -64,7 +68,7 @@ public final class LinkState {
 
     /** Returns whether the peer is this server's parent, or a child that it has accepted. */
     public boolean isTreeEdge() {
-        return isEager() && (childAccepted || ownMode == LinkMode.EAGER);
+        return isEager() && ((childAccepted && !isOnProbation()) || ownMode == LinkMode.EAGER);
     }
 
     public void setChildAccepted(boolean accepted) {

@@ -66,7 +66,7 @@ final class RoomFetcher implements Subscription.Listener {
             } else if (!subscription.isFetching()) {
                 if ((gapReported || subscription.source.hasTarget())
                         && link.getPeer().isShared()
-                        && (getRelation(link) != Relation.CONNECTED
+                        && (getRelation(link).compareTo(Relation.CONNECTED) < 0
                                 || now - Math.max(missingSinceMillis, scheduler.getLastGapPackMillis())
                                         > 2 * link.getPeer().getPeriodMillis())) {
                     requireNonNull(connection).measureQueueDelay();
@@ -174,6 +174,9 @@ final class RoomFetcher implements Subscription.Listener {
     }
 
     private Relation getRelation(RoomLink link) {
+        if (link.getState().isOnProbation()) {
+            return Relation.ON_PROBATION;
+        }
         if (!rights.isJoined(link.getPeer().getName())) {
             return Relation.OFFER;
         }

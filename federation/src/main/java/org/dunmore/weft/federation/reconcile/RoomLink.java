@@ -133,7 +133,7 @@ public final class RoomLink {
     long handleMessage(Connection source, RoomMessage message) {
         Room room = local.room();
         pausedUntilMillis = Scheduler.DISTANT_PAST;
-        if (!requests.admitMessage(message, peer.isOverWan(), local.getNow())) {
+        if (!requests.admitMessage(message, peer.isOverWan(), state.isOnProbation(), local.getNow())) {
             source.rejectPeer("sent too many requests about room " + roomId);
             return MESSAGE_COST;
         }

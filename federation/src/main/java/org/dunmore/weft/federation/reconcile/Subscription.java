@@ -204,7 +204,8 @@ public final class Subscription implements InboundStream.Listener {
         countedWhileRemoved = removed;
         if (unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
             if (!removed) {
-                recordFault(cause);
+                budget.recordFault(local.getNow(), 1, cause);
+                suspendPeer();
             } else {
                 // A member rightly withholds what it announced before it learned of this server's removal.
                 link.announcedTips.clear();
@@ -221,9 +222,11 @@ public final class Subscription implements InboundStream.Listener {
         timer.wakeNow();
     }
 
+    /** The peer can repeat the fault at each server that shares this one's link, so the suspension scales with them. */
     @Override
-    public void recordFault(String cause) {
-        budget.recordFault(local.getNow(), cause);
+    public void recordProvenFault(String cause) {
+        budget.recordFault(local.getNow(), streams.countServersOnLinkTo(peer), cause);
+        peer.recordProvenFault(budget.getSuspendedUntil());
         suspendPeer();
     }
 
@@ -267,9 +270,15 @@ public final class Subscription implements InboundStream.Listener {
         if (source.recordPack(useful, now)) {
             listener.handleWonTrial(peer);
         }
+        boolean predatesStream = newCount == 0
+                && packImport.getDuplicatePositions().intStream().allMatch(position -> position < stream.openedLength);
         // Before CAUGHT_UP, duplicates that the heads did not show, as of old forks, would come again after a restart.
         boolean avoidable = stream.isCaughtUp()
                 || packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= stream.openedLength);
+        if (predatesStream && avoidable && budget.recordReplay(byteCount, now)) {
+            recordProvenFault("replayed events that the subscription had excluded");
+            return;
+        }
         // A tree edge is not closed for live duplicates: the faster source may be hostile, and stop at any time.
         boolean counted = avoidable && (gapPack || !link.isTreeEdge());
         stream.duplicates.recordPack(byteCount, eventCount, counted ? eventCount - newCount : 0);
@@ -285,13 +294,24 @@ public final class Subscription implements InboundStream.Listener {
 
     @Override
     public void chargeForks(int ownForkCount, int forkTipCount) {
-        if (ownForkCount > 0) {
-            budget.recordOwnForks(local.getNow(), ownForkCount);
+        if (ownForkCount + forkTipCount == 0) {
+            return;
+        }
+        boolean floodsForks = local.room().getChains().getOrigins().stream()
+                .anyMatch(origin -> origin.getBranches().size() > RoomBudget.MAX_OWN_FORKS_PER_PACK
+                        && origin.getCertificate().name().equals(peer.getName()));
+        // Extensions of stored forks cost as much as new forks.
+        int chargedCount = floodsForks ? Math.max(ownForkCount, forkTipCount) : ownForkCount;
+        if (chargedCount > 0) {
+            budget.recordOwnForks(local.getNow(), chargedCount);
         }
         if (forkTipCount > 0) {
             budget.recordForkTips(local.getNow(), forkTipCount);
         }
-        if (ownForkCount + forkTipCount > 0 && link.isSuspended()) {
+        if (link.isSuspended()) {
+            if (floodsForks) {
+                peer.recordProvenFault(budget.getSuspendedUntil());
+            }
             suspendPeer();
         }
     }
