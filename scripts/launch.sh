@@ -28,9 +28,12 @@ case ${1-} in
   scenario | simulate)
     WEFT_RELEASE=${WEFT_SERVER_RELEASE-$WEFT_RELEASE}
     # A pause of the load generator would count as latency of the servers. A simulation needs only throughput.
-    collector=(-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:InitialRAMPercentage=4)
-    [[ ${2-} != run ]] || collector=(-XX:+UseZGC)
-    exec "$JAVA_HOME/bin/java" "${collector[@]}" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
+    lab_options=(-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:InitialRAMPercentage=4)
+    # Each step of a simulation runs another server, so cache misses dominate, and deep inlining only adds compile time.
+    lab_options+=(-XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:MaxNewSize=1g
+      -XX:FreqInlineSize=60 -XX:InlineSmallCode=600 -XX:LoopUnrollLimit=0)
+    [[ ${2-} != run ]] || lab_options=(-XX:+UseZGC)
+    exec "$JAVA_HOME/bin/java" "${lab_options[@]}" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
   prepare)
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.

@@ -117,7 +117,9 @@ public final class RoomServers {
         if (event.getMembership() == Membership.JOIN) {
             int serverCount = joinedCounts.size();
             joinedCounts.merge(
-                    Identifiers.getServerName(event.getStateKey()), delta, (a, b) -> a + b == 0 ? null : a + b);
+                    Identifiers.getServerName(event.getStateKey()).intern(),
+                    delta,
+                    (a, b) -> a + b == 0 ? null : a + b);
             version += serverCount == joinedCounts.size() ? 0 : 1;
         } else if (event.getMembership() == Membership.INVITE || event.getMembership() == Membership.BAN) {
 

@@ -133,8 +133,8 @@ public final class ConnectionPlanner {
         peer.recordFailure(attemptStartMillis, scheduler.getWallMillis());
         if (peer.failureCount == 1) {
             listener.onReachabilityChanged(peer);
-            alarm.wakeNow();
         }
+        wakeNeed(getNeed(peer));
     }
 
     private static boolean mayDial(Peer peer) {
@@ -148,7 +148,7 @@ public final class ConnectionPlanner {
     private void renewLease(DialNeed need, DialNeed.Leases leases, DialPriority priority) {
         long now = scheduler.getNow();
         if (openNeeds.add(need) || !leases.hasLease(priority, now)) {
-            alarm.wakeNow();
+            wakeNeed(need);
         }
         if (priority == DialPriority.FIRST_LAZY) {
             need.firstLazySinceMillis =
@@ -173,14 +173,24 @@ public final class ConnectionPlanner {
         getNeed(peer).failureOutdated = false;
         peer.recordReached(now);
         listener.onReachabilityChanged(peer);
+        openNeeds.forEach(this::wakeNeed);
+    }
+
+    private void wakeNeed(DialNeed need) {
+        need.dueMillis = 0;
         alarm.wakeNow();
     }
 
     private void planDials() {
         long now = scheduler.getNow();
+        long nextMillis = Scheduler.NEVER;
         List<Candidate> candidates = new ArrayList<>();
         for (var iterator = openNeeds.iterator(); iterator.hasNext(); ) {
             DialNeed need = iterator.next();
+            if (now < need.dueMillis) {
+                nextMillis = Math.min(nextMillis, need.dueMillis);
+                continue;
+            }
             DialPriority priority = need.findPriority(now);
             if (priority == null || !mayDial(need.peer)) {
                 iterator.remove();
@@ -194,9 +204,9 @@ public final class ConnectionPlanner {
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
                 .thenComparing(candidate -> candidate.priority != DialPriority.FIRST_LAZY || candidate.need.isRetry())
                 .thenComparingDouble(candidate -> -candidate.waitRatio));
-        long nextMillis = Scheduler.NEVER;
         for (Candidate candidate : candidates) {
-            nextMillis = Math.min(nextMillis, advanceNeed(candidate.need, candidate.priority, now));
+            candidate.need.dueMillis = advanceNeed(candidate.need, candidate.priority, now);
+            nextMillis = Math.min(nextMillis, candidate.need.dueMillis);
         }
         alarm.wakeAt(Math.max(nextMillis, now + MIN_PLAN_INTERVAL_MILLIS));
     }

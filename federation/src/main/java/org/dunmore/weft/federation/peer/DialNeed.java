@@ -28,9 +28,9 @@ final class DialNeed {
 
         @Nullable
         DialPriority findPriority(long now) {
-            for (DialPriority priority : PRIORITIES) {
-                if (hasLease(priority, now)) {
-                    return priority;
+            for (int index = 0; index < endMillis.length; index++) {
+                if (endMillis[index] > now) {
+                    return PRIORITIES.get(index);
                 }
             }
             return null;
@@ -40,6 +40,9 @@ final class DialNeed {
     final Peer peer;
     final Leases probes = new Leases();
     final Leases connections = new Leases();
+    /** The planner skips this need until then. */
+    long dueMillis;
+
     long lastDialMillis = Scheduler.DISTANT_PAST;
     /** When the present request for a connection began. */
     long requestedMillis = Scheduler.DISTANT_PAST;

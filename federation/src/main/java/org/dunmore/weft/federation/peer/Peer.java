@@ -67,7 +67,8 @@ public final class Peer {
     private final String ownSite;
 
     Peer(String name, String ownSite) {
-        this.name = name;
+        // Each update of a room looks up its members by name, and equal references need no comparison of bytes.
+        this.name = name.intern();
         this.ownSite = ownSite;
         nameHash = new ByteReader(Sha256.hash(name.getBytes(UTF_8))).readLong();
     }
@@ -308,6 +309,6 @@ public final class Peer {
 
     @Override
     public int hashCode() {
-        return name.hashCode();
+        return Long.hashCode(nameHash);
     }
 }

@@ -227,6 +227,11 @@ public final class PeerManager {
         return uplink.isHealing(scheduler.getNow());
     }
 
+    /** Returns when the first peer of the latest heal came back. */
+    public long getHealStartMillis() {
+        return uplink.getHealStartMillis();
+    }
+
     public boolean isStorageAvailable() {
         return storageAvailable;
     }
