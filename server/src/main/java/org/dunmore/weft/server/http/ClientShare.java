@@ -11,6 +11,11 @@ final class ClientShare implements Executor {
     /** A connection may always buffer this much output, which covers a confirmation or an error. */
     private static final int GUARANTEED_RESPONSE_BYTES = 1 << 10;
 
+    /** Covers the largest event, so that a client without other requests sends it within one poll of the sockets. */
+    private static final int READ_AHEAD_BYTES = 96 << 10;
+
+    private static final long BUSY_RETRY_MILLIS = 1000;
+
     private final FairScheduler scheduler;
     private final FairPool.Lease connectionLease;
     private final FairPool.Lease requestLease;
@@ -25,6 +30,11 @@ final class ClientShare implements Executor {
         connectionLease = server.connectionPool.openLease(clientId, evictionListener);
         requestLease = server.requestPool.openLease(clientId, evictionListener);
         responseLease = server.responsePool.openLease(clientId, evictionListener);
+    }
+
+    static MatrixException createBufferError(String bufferName) {
+        return MatrixException.createLimitExceededError(
+                "the server's " + bufferName + " buffer is full, and this client holds the most", BUSY_RETRY_MILLIS);
     }
 
     void setClientId(String newClientId) {
@@ -58,6 +68,11 @@ final class ClientShare implements Executor {
         boolean reserved = requestLease.trySetAmount(Math.max(0, requestBytes + byteCount - GUARANTEED_REQUEST_BYTES));
         requestBytes += reserved ? byteCount : 0;
         return reserved;
+    }
+
+    /** Returns whether the client buffers so little input that more may be read before it is decoded. */
+    boolean mayReadAhead() {
+        return requestLease.getClientAmount() < READ_AHEAD_BYTES;
     }
 
     /** Returns false if the connection may not hold {@code byteCount} bytes for its response. */

@@ -1,9 +1,11 @@
 package org.dunmore.weft.server.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A request, from its first byte until its handler starts. */
@@ -20,8 +22,13 @@ final class Exchange {
     final Request request;
     final String clientId;
     final boolean acceptsChunks;
-    final ByteWriter body = new ByteWriter(0);
+
     final boolean isChunked;
+    private final int maxBodyLength;
+
+    /** Outside the heap: a body that waits would be promoted, and a flood of them would cause full collections. */
+    private ByteBuf body = Unpooled.EMPTY_BUFFER;
+
     private long chunkCreditBytes = FREE_CHUNK_COUNT * MIN_MEAN_CHUNK_BYTES;
     long streamedBytes;
     boolean keepAlive;
@@ -29,15 +36,72 @@ final class Exchange {
     @Nullable
     MatrixException refusal;
 
-    Exchange(HttpRequest head, int headBytes, Request request, String clientId) {
+    Exchange(HttpRequest head, int headBytes, Request request, String clientId, int maxBodyBytes) {
         this.headBytes = headBytes;
         this.request = request;
         this.clientId = clientId;
         isChunked = HttpUtil.isTransferEncodingChunked(head);
+        maxBodyLength = isChunked || head.decoderResult().isFailure()
+                ? maxBodyBytes
+                : (int) Math.min(HttpUtil.getContentLength(head, 0L), maxBodyBytes);
         acceptsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
         keepAlive = headBytes <= MAX_KEEP_ALIVE_HEAD_BYTES
                 && head.protocolVersion().isKeepAliveDefault()
                 && HttpUtil.isKeepAlive(head);
+    }
+
+    ResponseEncoder.Format createResponseFormat() {
+        return new ResponseEncoder.Format(
+                request.getResponseCoding(),
+                keepAlive,
+                acceptsChunks,
+                request.getMethod().equals("HEAD"));
+    }
+
+    /** Opens the sink for the body if the request matches a streaming route, or records that route's refusal. */
+    void openSink(Router router) {
+        try {
+            request.setBodySink(router.openBodySink(request));
+        } catch (MatrixException e) {
+            refusal = e;
+        }
+    }
+
+    int getBodyLength() {
+        return body.readableBytes();
+    }
+
+    int getReservedBytes() {
+        return headBytes + body.capacity();
+    }
+
+    /** Copies {@code content} to the body. Returns false if {@code share} refuses the memory for it. */
+    boolean tryAppendBody(ByteBuf content, ClientShare share) {
+        int length = body.readableBytes() + content.readableBytes();
+        if (length > body.capacity()) {
+            int capacity = Math.max(length, Math.min(2 * body.capacity(), maxBodyLength));
+            if (!share.tryReserveRequestBytes(capacity - body.capacity())) {
+                return false;
+            }
+            ByteBuf previousBody = body;
+            body = content.alloc().directBuffer(capacity, capacity).writeBytes(previousBody);
+            previousBody.release();
+        }
+        body.writeBytes(content);
+        return true;
+    }
+
+    byte[] copyBody() {
+        return ByteBufUtil.getBytes(body);
+    }
+
+    /** Frees the buffered body, and aborts a sink that no handler has finished. Call it once. */
+    void releaseBody() {
+        body.release();
+        BodySink sink = request.getBodySink();
+        if (sink != null) {
+            sink.abortBody();
+        }
     }
 
     /** Counts {@code byteCount} bytes of the body as one chunk. Returns an error if the body has too many small chunks. */

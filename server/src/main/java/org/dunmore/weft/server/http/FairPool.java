@@ -71,6 +71,12 @@ final class FairPool {
             return !closed;
         }
 
+        /** Returns the sum over all leases of this lease's client. */
+        long getClientAmount() {
+            Holder own = holdersByClientId.get(clientId);
+            return own == null ? 0 : own.amount;
+        }
+
         void setClientId(String newClientId) {
             long movedAmount = amount;
             recordAmount(0);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener whose connections and handlers all run on one epoll event loop. */
 public final class HttpServer {
-    /** A sync token takes about 12 characters for each joined room. */
+    /** A filter may be passed in the query. */
     private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
 
     private static final int MAX_HEADER_BYTES = 8192;
@@ -91,11 +91,12 @@ public final class HttpServer {
         }
 
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
-        channel.pipeline().addLast(connection.throttle);
+        channel.pipeline().addLast(connection.reader.throttle);
         if (tls != null) {
             channel.pipeline().addLast(connection.createTlsHandler(tls));
         }
-        channel.pipeline().addLast(connection.createInputCounter(), createDecoder(), connection);
+        channel.pipeline()
+                .addLast(connection.reader.createInputCounter(), createDecoder(), connection.reader, connection);
     }
 
     /** Returns a decoder that spends no time on the remaining input of a closed connection. */

@@ -6,11 +6,12 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /**
  * The first handler of a client connection. An ordinary request is decoded as it arrives. Further input is decoded in
- * tasks of the client's share of time, and the socket is not read meanwhile.
+ * tasks of the client's share of time, and the socket is read meanwhile only if the client buffers little.
  */
 final class InputThrottle extends ChannelDuplexHandler {
     /** Covers a TLS handshake, a CORS preflight and an ordinary request. */
@@ -18,14 +19,16 @@ final class InputThrottle extends ChannelDuplexHandler {
 
     private final Executor clientExecutor;
     private final IntPredicate byteReserver;
+    private final BooleanSupplier mayReadAhead;
     private final ArrayDeque<ByteBuf> deferredInput = new ArrayDeque<>(0);
     private int remainingAllowanceBytes = ALLOWANCE_BYTES;
     private boolean paused;
 
     /** @param byteReserver reserves bytes, or releases a negative count; it returns false if the connection must end */
-    InputThrottle(Executor clientExecutor, IntPredicate byteReserver) {
+    InputThrottle(Executor clientExecutor, IntPredicate byteReserver, BooleanSupplier mayReadAhead) {
         this.clientExecutor = clientExecutor;
         this.byteReserver = byteReserver;
+        this.mayReadAhead = mayReadAhead;
     }
 
     /** Stops or resumes the reading of {@code channel}. Input that was already read is still decoded. */
@@ -53,7 +56,7 @@ final class InputThrottle extends ChannelDuplexHandler {
         }
         if (byteReserver.test(input.capacity())) {
             deferredInput.add(input);
-            context.channel().config().setAutoRead(false);
+            context.channel().config().setAutoRead(isReadable());
             clientExecutor.execute(() -> decodeDeferredInput(context));
         } else {
             input.release();
@@ -82,6 +85,6 @@ final class InputThrottle extends ChannelDuplexHandler {
     }
 
     private boolean isReadable() {
-        return deferredInput.isEmpty() && !paused;
+        return !paused && (deferredInput.isEmpty() || mayReadAhead.getAsBoolean());
     }
 }
