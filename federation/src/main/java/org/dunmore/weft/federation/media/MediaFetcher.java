@@ -121,7 +121,7 @@ final class MediaFetcher {
         if (demands.isEmpty()) {
             fetch.search.getResult().cancel(false);
         } else if (replica == null
-                || !replica.isJoined()
+                || !(replica.isJoined() || isFetchedForLaterMember(citation, fetch))
                 || (replica.getMembers().isEmpty()
                         && citation.getSenderServer().equals(context.node().getServerName()))) {
             failFetch(citation, "this server lacks the file, and shares the citing room with no other server");
@@ -132,6 +132,14 @@ final class MediaFetcher {
                     demands.stream().mapToInt(Demand::hopLimit).max().orElseThrow(),
                     fetch.demandsByRequester.keySet());
         }
+    }
+
+    /** Returns whether a peer needs a file of another server that has left, which may still admit this one. */
+    private boolean isFetchedForLaterMember(Citation citation, Fetch fetch) {
+        String senderServer = citation.getSenderServer();
+        return !senderServer.equals(context.node().getServerName())
+                && !citation.room().getServers().isJoined(senderServer)
+                && !fetch.demandsByRequester.keySet().stream().allMatch(Identifiers::isUserId);
     }
 
     /** Drops the oldest demand of the requester that has the most. */

@@ -18,7 +18,7 @@ final class MediaSources {
         DELEGATE(true),
         NEAR_NEIGHBOR(false),
         FAR_SENDER(true),
-        /** The tree neighbor behind which the sender is, if this server cannot reach it. */
+        /** The tree neighbor behind which an unreachable sender is, or a member that it admits, unlike this server. */
         PROXY(true),
         FAR_NEIGHBOR(false),
         UNCONNECTED(false);
@@ -58,8 +58,11 @@ final class MediaSources {
         return replica.getMembers().size() - ranking.getRankedMembers().size();
     }
 
-    /** {@code sender} wrote the citing event. It may have the only copy, so it is listed even if it has left the room. */
-    List<Source> listSources(Peer sender) {
+    /**
+     * {@code sender} may have the only copy, so it is listed even if it has left the room. It supplies only the servers in
+     * {@code admittedNames}.
+     */
+    List<Source> listSources(Peer sender, Set<String> admittedNames) {
         int senderHash = (int) (sender.getNameHash() >>> Integer.SIZE);
         List<Peer> proxies = replica.getLinks().stream()
                 .filter(link -> sender.isUnreachable()
@@ -69,7 +72,7 @@ final class MediaSources {
                 .toList();
         return Stream.concat(
                         ranking.getRankedMembers().stream(), Stream.of(sender).filter(this::isFormerMember))
-                .map(peer -> new Source(peer, classifyMember(peer, sender, proxies.contains(peer))))
+                .map(peer -> new Source(peer, classifyMember(peer, sender, proxies.contains(peer), admittedNames)))
                 .sorted(Comparator.comparing(Source::role))
                 .toList();
     }
@@ -78,14 +81,21 @@ final class MediaSources {
         return !sender.equals(self) && !replica.isMember(sender.getName());
     }
 
-    private Role classifyMember(Peer peer, Peer sender, boolean isProxy) {
+    private Role classifyMember(Peer peer, Peer sender, boolean isProxy, Set<String> admittedNames) {
         if (peer.equals(sender)) {
+            if (!admittedNames.contains(self.getName())) {
+                // It may still have received a join that is concurrent with its removal.
+                return Role.UNCONNECTED;
+            }
             return isNear(peer) ? Role.NEAR_SENDER : Role.FAR_SENDER;
         }
-        if (isNear(peer) && ranking.ranksAboveSelf(peer)) {
+        // An admitted server ranks above all others, so that no two servers wait for each other.
+        int admissionOrder =
+                Boolean.compare(admittedNames.contains(peer.getName()), admittedNames.contains(self.getName()));
+        if (isNear(peer) && (admissionOrder == 0 ? ranking.ranksAboveSelf(peer) : admissionOrder > 0)) {
             return Role.DELEGATE;
         }
-        if (isProxy) {
+        if (admissionOrder == 0 ? isProxy : admissionOrder > 0) {
             return Role.PROXY;
         }
         if (peer.isConnected()) {

@@ -57,7 +57,7 @@ final class SourceSearch {
     private final MediaContext context;
     private final Citation citation;
     private final MediaMessage.Reference reference;
-    private final Peer sender;
+    private final AdmittedServers admittedServers;
     private final Runnable changeListener;
     private final Map<Peer, Attempt> attempts = new LinkedHashMap<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -72,7 +72,8 @@ final class SourceSearch {
         this.citation = citation;
         this.changeListener = changeListener;
         reference = citation.toReference();
-        sender = context.peers().getDirectory().getPeer(citation.getSenderServer());
+        admittedServers = new AdmittedServers(
+                citation.room(), citation.getSenderServer(), context.node().getServerName());
         delegationStartMillis = context.getNow();
         lastProgressMillis = delegationStartMillis;
         var _ = result.whenComplete((_, _) -> context.transfers().cancelTransfer(reference));
@@ -112,7 +113,9 @@ final class SourceSearch {
         if (awaitsReply || (delegated && progressing)) {
             return;
         }
-        for (Source source : sources.listSources(sender)) {
+        AdmittedServers.Route route = admittedServers.getRoute();
+        Peer sender = context.peers().getDirectory().getPeer(route.sourceName());
+        for (Source source : sources.listSources(sender, route.admittedNames())) {
             Attempt attempt = attempts.computeIfAbsent(source.peer(), _ -> new Attempt(source));
             if (attempt.phase != Phase.IDLE || attempt.pending || attempt.backoff.getEndMillis() > now) {
                 continue;

@@ -31,6 +31,7 @@ class MediaTransferTest {
     private final Map<SimulatedServer, MediaService> services = new HashMap<>();
     private Simulation simulation;
     private Fixture fixture;
+    private List<SimulatedServer> members;
     private List<SimulatedServer> west;
     private List<SimulatedServer> east;
     private long eastboundFileBytes;
@@ -117,6 +118,29 @@ class MediaTransferTest {
         }
     }
 
+    /** The uploader leaves before the east joins. With {@code witnessLeaves}, so does the only member that it knows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterMembersGetTheFileOfAServerThatHasLeft(boolean witnessLeaves) {
+        createSites(3, 10_000_000);
+        startServers(2);
+        MediaId id = shareFile(FILE_BYTES);
+        fixture.awaitEvent(1, fixture.setMembership(0, 0, "leave"));
+        for (SimulatedServer server : east) {
+            simulation.awaitResult(fixture.getUser(server.getIndex()).joinRoom(fixture.roomId(), west.get(1)));
+        }
+        fixture.awaitConvergence(1, 3, 4, 5);
+        if (witnessLeaves) {
+            fixture.setMembership(1, 1, "leave");
+        }
+        simulation.runFor(30_000);
+
+        east.forEach(server -> requestFile(server, id));
+
+        awaitFile(east, id, 30_000);
+        assertThat(eastboundFileBytes).isLessThan(FILE_BYTES * 11L / 10);
+    }
+
     @Test
     void bannedServerGetsNoPartOfAFile() {
         createSites(1, 10_000_000);
@@ -161,7 +185,12 @@ class MediaTransferTest {
     }
 
     private void startServers() {
-        fixture = Fixture.createFixture(simulation, simulation.getServers().size());
+        startServers(simulation.getServers().size());
+    }
+
+    private void startServers(int memberCount) {
+        members = simulation.getServers().subList(0, memberCount);
+        fixture = Fixture.createFixture(simulation, memberCount);
         for (SimulatedServer server : simulation.getServers()) {
             files.put(server, new MemoryMediaFiles(simulation, server));
             services.put(server, server.getNode().startMedia(files.get(server), server.getProcess()::getView, _ -> -1));
@@ -195,7 +224,7 @@ class MediaTransferTest {
                 "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + user.server().getName() + "/" + id + "\"}";
         EventId eventId = simulation.awaitResult(
                 user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
-        simulation.getServers().forEach(server -> fixture.awaitEvent(server.getIndex(), eventId));
+        members.forEach(server -> fixture.awaitEvent(server.getIndex(), eventId));
         return id;
     }
 
