@@ -131,7 +131,8 @@ public final class Node implements Protocol, RoomGateway {
         memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox);
         offers = new Offers(context, peers, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
-        bundles = new Bundles(context, peers.getDirectory(), replicator, inviteInbox, memberEvents);
+        bundles = new Bundles(
+                context, peers.getDirectory(), replicator, inviteInbox, memberEvents, () -> requireNonNull(eraser));
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
@@ -439,7 +440,9 @@ public final class Node implements Protocol, RoomGateway {
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
-                case Message.ErasureRequest request -> requireNonNull(eraser).answerRequest(connection, request);
+                case Message.ErasureRequest request ->
+                    connection.sendMessage(requireNonNull(eraser)
+                            .answerRequest(connection.getPeer().getName(), request));
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {
                     offers.answerOffer(connection, offer);

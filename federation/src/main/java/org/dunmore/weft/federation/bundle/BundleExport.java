@@ -101,6 +101,12 @@ public final class BundleExport {
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
         } else {
             ended = true;
+            // The requests follow the rooms, because the answer depends on the recipient's removal.
+            bundles.eraser
+                    .get()
+                    .listRequests(serverName)
+                    .forEach(request -> records.add(BundleRecord.fromMessage(request)));
+            records.addAll(bundles.erasureReceipts.listRecords(serverName));
             records.add(new BundleRecord(BundleRecord.END, new byte[0]));
         }
     }

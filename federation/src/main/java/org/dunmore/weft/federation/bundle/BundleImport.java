@@ -23,6 +23,8 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
+import org.dunmore.weft.federation.wire.Message.ErasureRequest;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.Message.InviteUpdate;
@@ -199,6 +201,10 @@ public final class BundleImport {
                     inviteCount++;
                 }
             }
+            case ErasureRequest request ->
+                bundles.erasureReceipts.storeReceipt(
+                        writer, bundles.eraser.get().answerRequest(writer, request));
+            case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
             case Message.Heads heads -> {
                 finishRoom();
                 if (!unreadRoomIds.remove(heads.roomId())) {

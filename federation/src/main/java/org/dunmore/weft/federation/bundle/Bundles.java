@@ -1,9 +1,11 @@
 package org.dunmore.weft.federation.bundle;
 
+import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.peer.Directory;
@@ -22,6 +24,8 @@ public final class Bundles {
     final KnownHoldings holdings;
     final InviteReceipts receipts;
     final MemberEventDelivery memberEvents;
+    final Supplier<Eraser> eraser;
+    final ErasureReceipts erasureReceipts;
     private final InviteInbox inbox;
 
     public Bundles(
@@ -29,12 +33,15 @@ public final class Bundles {
             Directory directory,
             Replicator replicator,
             InviteInbox inbox,
-            MemberEventDelivery memberEvents) {
+            MemberEventDelivery memberEvents,
+            Supplier<Eraser> eraser) {
         this.context = context;
         this.directory = directory;
         this.replicator = replicator;
         this.inbox = inbox;
         this.memberEvents = memberEvents;
+        this.eraser = eraser;
+        erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
         receipts = new InviteReceipts(context.store(), inbox);
     }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.erasure;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -18,8 +19,8 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.erasure.ProofPublisher.Timing;
 import org.dunmore.weft.federation.gateway.Outbox;
-import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +83,19 @@ public final class Eraser {
         return jobs.isIdle() && !confirmer.isWaiting();
     }
 
-    public void answerRequest(Connection connection, ErasureRequest request) {
-        requests.answerRequest(connection, request);
+    /** Erases the event of {@code request} if the server {@code requesterName} may ask for that. */
+    public ErasureReceipt answerRequest(String requesterName, ErasureRequest request) {
+        return requests.answerRequest(requesterName, request);
+    }
+
+    /** Returns the requests that {@code originName} has not answered. After a start, all are known once {@link #isIdle}. */
+    public List<ErasureRequest> listRequests(String originName) {
+        return requests.listRequests(originName);
+    }
+
+    /** Applies an answer that came without a connection. It has no effect unless its request is pending. */
+    public void applyReceipt(String originName, ErasureReceipt receipt) {
+        requests.applyReceipt(originName, receipt);
     }
 
     /** Queues the redactions that a release without erasure stored. A crash repeats the scan. */

@@ -3,7 +3,9 @@ package org.dunmore.weft.federation.erasure;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.dunmore.weft.core.auth.StateChange.Kind;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
@@ -66,28 +68,41 @@ final class ProofRequests {
 
     /** Cancels the request that the redaction at {@code redactionPosition} started, if it is pending. */
     void cancelRequest(Room room, int redactionPosition, StoredEvent target) {
-        RequestDelivery delivery = deliveriesByOrigin
-                .getOrDefault(room.getOrigin(target).getCertificate().name(), Map.of())
-                .get(target.getId());
+        RequestDelivery delivery =
+                getDeliveries(room.getOrigin(target).getCertificate().name()).get(target.getId());
         if (delivery != null && delivery.redactionPosition == redactionPosition) {
             outbox.cancelDelivery(delivery);
             delivery.finishDelivery();
         }
     }
 
-    void answerRequest(Connection connection, ErasureRequest request) {
+    List<ErasureRequest> listRequests(String originName) {
+        return getDeliveries(originName).values().stream()
+                .map(RequestDelivery::createRequest)
+                .toList();
+    }
+
+    void applyReceipt(String originName, ErasureReceipt receipt) {
+        RequestDelivery delivery = getDeliveries(originName).get(receipt.eventId());
+        if (delivery != null && delivery.handleAnswer(receipt)) {
+            outbox.cancelDelivery(delivery);
+        }
+    }
+
+    ErasureReceipt answerRequest(String requesterName, ErasureRequest request) {
         Room room = context.rooms().findRoom(request.roomId());
         int position = room == null ? -1 : room.findPosition(request.eventId());
-        ErasureProof proof = room != null
-                        && position >= 0
-                        && topLevelServers.includesServer(
-                                room, connection.getPeer().getName())
+        ErasureProof proof = room != null && position >= 0 && topLevelServers.includesServer(room, requesterName)
                 ? eraseOwnEvent(room, room.getEvent(position))
                 : null;
         // Until this server has received its removal, its state may change.
         boolean settled = proof != null
                 || (room != null && position >= 0 && !room.getServers().isJoined(context.getServerName()));
-        connection.sendMessage(new ErasureReceipt(request.roomId(), request.eventId(), settled, proof));
+        return new ErasureReceipt(request.roomId(), request.eventId(), settled, proof);
+    }
+
+    private Map<EventId, RequestDelivery> getDeliveries(String originName) {
+        return deliveriesByOrigin.getOrDefault(originName, Map.of());
     }
 
     private @Nullable ErasureProof eraseOwnEvent(Room room, StoredEvent target) {
@@ -118,7 +133,11 @@ final class ProofRequests {
 
         @Override
         protected void sendMessage(Connection connection) {
-            connection.sendMessage(new ErasureRequest(room.getId(), eventId));
+            connection.sendMessage(createRequest());
+        }
+
+        ErasureRequest createRequest() {
+            return new ErasureRequest(room.getId(), eventId);
         }
 
         @Override

@@ -108,13 +108,17 @@ class BundleImportTest implements TimeSource {
     }
 
     private Node createNode(ServerIdentity identity) {
-        return new Node(
+        Node node = new Node(
                 identity,
                 new TrustRoot(createKey("root").getPublicKey()),
                 new NodeSettings(List.of(), "", false, List.of()),
                 new MemoryStore(),
                 this,
                 new Random(1));
+        node.startEraser(_ -> {
+            throw new AssertionError("the room has no redaction");
+        });
+        return node;
     }
 
     private ServerIdentity createIdentity(String name) {

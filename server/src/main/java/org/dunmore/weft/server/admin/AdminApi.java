@@ -58,10 +58,10 @@ public final class AdminApi {
                 _ -> purger.scrubStore().thenCompose(_ -> new CheckpointEndpoint(context).createCheckpoint()));
         api.addRoute("POST", "/revocations", request -> addRevocation(request, context.node()));
         BundleEndpoints bundles = new BundleEndpoints(context, purger);
-        api.addRoute("POST", "/bundle_exports", bundles::startExport);
+        api.addAsyncRoute("POST", "/bundle_exports", bundles::startExport);
         api.addRoute("GET", "/bundle_exports/{id}", bundles::streamExport);
         api.addRoute("POST", "/bundle_exports/{id}/finish", bundles::finishExport);
-        api.addRoute("POST", "/bundle_imports", _ -> bundles.startImport());
+        api.addAsyncRoute("POST", "/bundle_imports", _ -> bundles.startImport());
         api.addAsyncRoute("POST", "/bundle_imports/{id}", bundles::importPart);
         api.addRoute("POST", "/bundle_imports/{id}/finish", bundles::finishImport);
 

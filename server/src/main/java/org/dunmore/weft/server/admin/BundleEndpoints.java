@@ -21,6 +21,9 @@ final class BundleEndpoints {
 
     private static final long SLICE_NANOS = 5_000_000;
 
+    /** Exceeds the wait after a start plus the delay of a confirmation, so that a transfer includes the due erasures. */
+    private static final int ERASER_TIMEOUT_MILLIS = 10_000;
+
     private final AdminContext context;
     private final DiskPurger sliceRunner;
     private final Map<String, BundleExport> exports = new LruMap<>(MAX_TRANSFERS);
@@ -31,8 +34,12 @@ final class BundleEndpoints {
         this.sliceRunner = sliceRunner;
     }
 
-    Response startExport(Request request) {
+    CompletableFuture<Response> startExport(Request request) {
         JsonFields body = JsonFields.parseBody(request);
+        return sliceRunner.awaitEraser(ERASER_TIMEOUT_MILLIS).thenApply(_ -> createExport(body));
+    }
+
+    private Response createExport(JsonFields body) {
         String certificate = body.findString("certificate");
         try {
             return addTransfer(
@@ -60,8 +67,10 @@ final class BundleEndpoints {
         return Response.fromJson(ServerStatus.MAPPER.writeValueAsBytes(summary));
     }
 
-    Response startImport() {
-        return addTransfer(imports, context.node().getBundles().startImport());
+    CompletableFuture<Response> startImport() {
+        return sliceRunner
+                .awaitEraser(ERASER_TIMEOUT_MILLIS)
+                .thenApply(_ -> addTransfer(imports, context.node().getBundles().startImport()));
     }
 
     CompletableFuture<Response> importPart(Request request) {

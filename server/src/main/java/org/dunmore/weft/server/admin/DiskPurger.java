@@ -27,8 +27,8 @@ final class DiskPurger {
 
     private static final int POLL_MILLIS = 50;
 
-    /** 30 s. A peer's flood of erasure events must not block a backup or a purge. */
-    private static final int MAX_ERASER_POLLS = 600;
+    /** A peer's flood of erasure events must not block a backup or a purge. */
+    private static final int ERASER_TIMEOUT_MILLIS = 30_000;
 
     private final AdminContext context;
     private final KeyValueStore store;
@@ -48,10 +48,16 @@ final class DiskPurger {
         var _ = eventLoop.scheduleWithFixedDelay(this::purgeIfDue, 10, 3600, TimeUnit.SECONDS);
     }
 
+    /** Completes when the eraser has handled the stored events, or after {@code timeoutMillis}. */
+    CompletableFuture<Void> awaitEraser(int timeoutMillis) {
+        int[] pollCount = {0};
+        return repeatSlice(
+                () -> !context.eraser().isIdle() && pollCount[0]++ < timeoutMillis / POLL_MILLIS, POLL_MILLIS);
+    }
+
     /** Completes when no current value of the store holds erased content, and that is durable. */
     CompletableFuture<Void> scrubStore() {
-        int[] pollCount = {0};
-        return repeatSlice(() -> !context.eraser().isIdle() && pollCount[0]++ < MAX_ERASER_POLLS, POLL_MILLIS)
+        return awaitEraser(ERASER_TIMEOUT_MILLIS)
                 .thenCompose(_ ->
                         repeatSlice(new ErasureScrubber(store, context.server().rooms())::scrubSlice, 1))
                 .thenCompose(_ -> context.committer().awaitDurable());

@@ -127,6 +127,9 @@ final class BundleCommand {
     }
 
     private JsonNode uploadBundle(JsonClient client, Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new ConfigException(file + " is a directory; name the bundle file in it");
+        }
         try (InputStream content = Files.newInputStream(file)) {
             String path = "/bundle_imports/"
                     + client.post("/bundle_imports", Map.of()).path("id").asString();

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BundleCommandTest extends FederationFixture {
     private int bundleCount;
@@ -42,6 +44,39 @@ class BundleCommandTest extends FederationFixture {
         assertThat(getSummary("north")).isEqualTo(getSummary("south"));
         assertThat(transferBundle("north", "south")).contains(" 0 new events (0 already held)");
         assertThat(runOn("south", "erase")).doesNotContain("Still stored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneRoundTripErasesWhatAModeratorRedacted(boolean originIsBanned) throws Exception {
+        JsonClient bob = addSouth();
+        String secret = bob.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/1",
+                        Map.of("body", "secret", "msgtype", "m.text"))
+                .path("event_id")
+                .asString();
+        awaitEqualRooms();
+        disconnectSouth();
+        if (originIsBanned) {
+            alice.post("/rooms/" + roomId + "/ban", Map.of("user_id", "@bob:south"));
+        }
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + secret + "/2", Map.of());
+        federation.stopServer("north");
+        federation.startServer("north");
+
+        transferBundle("north", "south");
+        federation.stopServer("south");
+        federation.startServer("south");
+        transferBundle("south", "north");
+
+        for (String serverName : List.of("north", "south")) {
+            assertThat(runOn(serverName, "erase")).doesNotContain("Still stored");
+        }
+        for (JsonClient user : List.of(alice, bob)) {
+            assertThat(user.get("/rooms/" + roomId + "/event/" + secret).path("content"))
+                    .isEmpty();
+        }
     }
 
     @Test
