@@ -1,89 +1,77 @@
 package org.dunmore.weft.server.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.relay.TlsSession;
-import org.jspecify.annotations.Nullable;
 
 /** The TLS and framing of {@link PeerConnection}, run in memory for a relayed connection. */
 public final class EmbeddedTlsSession implements TlsSession {
-    private final FederationTls tls;
     private final TlsSession.Listener listener;
-    private final SslHandler sslHandler;
-    private final EmbeddedChannel channel;
-    private boolean secured;
+    private final TlsCodec codec;
+    private final ArrayDeque<byte[]> output = new ArrayDeque<>(1);
+    private boolean closed;
 
     public EmbeddedTlsSession(FederationTls tls, boolean client, TlsSession.Listener listener) {
-        this.tls = tls;
         this.listener = listener;
-        sslHandler = new SslHandler(tls.createEngine(client));
-        sslHandler.setHandshakeTimeoutMillis(0);
-        channel = new EmbeddedChannel(
-                sslHandler, PeerConnection.createFrameDecoder(), new ChannelInboundHandlerAdapter() {
-                    @Override
-                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                        Sockets.closeAtOnce(context.channel());
-                    }
-                });
-        drainOutput();
+        codec = new TlsCodec(tls, client, (records, length, _) -> output.add(Arrays.copyOf(records, length)));
+        if (client) {
+            try {
+                codec.startHandshake();
+            } catch (SSLException | CertificateException e) {
+                throw new IllegalStateException("cannot create a TLS ClientHello", e);
+            }
+            drainOutput();
+        }
     }
 
     @Override
     public void receiveBytes(byte[] bytes) {
-        channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(bytes)).fireChannelReadComplete();
-        channel.runPendingTasks();
-        if (!channel.isOpen()) {
-            throw new MalformedDataException("the relayed bytes violate or end TLS");
+        if (closed) {
+            throw new MalformedDataException("the relayed bytes follow the end of TLS");
+        }
+        boolean wasSecured = codec.getPeer() != null;
+        List<byte[]> frames;
+        try {
+            frames = codec.decodeFrames(ByteBuffer.wrap(bytes));
+        } catch (SSLException | CertificateException | RuntimeException e) {
+            close();
+            throw new MalformedDataException("the relayed bytes violate or end TLS: " + e.getMessage(), e);
         }
         drainOutput();
-        if (!secured && sslHandler.handshakeFuture().isSuccess()) {
-            secured = true;
-            try {
-                listener.onSecured(tls.getPeer(sslHandler.engine()));
-            } catch (SSLException | CertificateException e) {
-                throw new MalformedDataException("the relayed peer is not acceptable: " + e.getMessage());
-            }
+        ServerCertificate peer = codec.getPeer();
+        if (!wasSecured && peer != null) {
+            listener.onSecured(peer);
         }
-        drainBuffers(channel::readInbound, listener::onFrame);
+        for (int index = 0; index < frames.size() && !closed; index++) {
+            listener.onFrame(frames.get(index));
+        }
     }
 
     @Override
     public void sendFrames(List<byte[]> frames) {
-        for (byte[] frame : frames) {
-            var _ = channel.pipeline().write(PeerConnection.encodeFrame(channel, frame));
+        try {
+            codec.encodeFrames(closed ? List.of() : frames);
+        } catch (SSLException e) {
+            close();
         }
-        channel.flush();
         drainOutput();
     }
 
     @Override
     public void close() {
-        Sockets.closeAtOnce(channel);
-        channel.runPendingTasks();
-        channel.releaseInbound();
-        channel.releaseOutbound();
+        closed = true;
+        output.clear();
     }
 
     private void drainOutput() {
-        drainBuffers(channel::readOutbound, listener::onOutput);
-    }
-
-    private static void drainBuffers(Supplier<@Nullable ByteBuf> source, Consumer<byte[]> consumer) {
-        for (ByteBuf buffer = source.get(); buffer != null; buffer = source.get()) {
-            byte[] bytes = ByteBufUtil.getBytes(buffer);
-            buffer.release();
-            consumer.accept(bytes);
+        while (!output.isEmpty()) {
+            listener.onOutput(output.remove());
         }
     }
 }

@@ -26,10 +26,17 @@ final class Pacer {
     private static final int RATE_SAMPLE_BYTES = 64 << 10;
     private static final long RATE_SAMPLE_MICROS = 250_000;
 
-    private record HeldWrite(int frameBytes, Runnable write) {}
+    /** Takes the frames that the pacer admits. */
+    interface FrameSink {
+        void queueFrame(byte[] frame);
+
+        /** Encrypts the queued frames and writes them to the socket. */
+        void flushFrames();
+    }
 
     private final Channel channel;
-    private final ArrayDeque<HeldWrite> heldWrites = new ArrayDeque<>(0);
+    private final FrameSink sink;
+    private final ArrayDeque<byte[]> heldWrites = new ArrayDeque<>(0);
     private final PacingPolicy policy;
     private final int roundTripMicros;
     private final double uplinkRate;
@@ -41,7 +48,8 @@ final class Pacer {
     private long sampleBytes;
     private long sampleStartMicros = getNowMicros();
 
-    Pacer(Channel channel, double uplinkRate) {
+    Pacer(Channel channel, FrameSink sink, double uplinkRate) {
+        this.sink = sink;
         this.channel = channel;
         this.uplinkRate = uplinkRate;
         TcpInfo info = TcpInfo.read(channel);
@@ -65,17 +73,17 @@ final class Pacer {
         }
     }
 
-    /** Runs {@code write}, which queues a frame on the channel, as soon as the policy admits it. */
-    void scheduleWrite(int frameBytes, Runnable write) {
+    /** Passes {@code frame} to the sink as soon as the policy admits it. */
+    void scheduleWrite(byte[] frame) {
         if (policy.limitsWrites() || !heldWrites.isEmpty()) {
-            heldWrites.add(new HeldWrite(frameBytes, write));
+            heldWrites.add(frame);
             scheduleRelease(0);
             return;
         }
-        write.run();
-        if (policy.recordFrame(frameBytes, getNowMicros()) && channel.isOpen()) {
+        sink.queueFrame(frame);
+        if (policy.recordFrame(frame.length, getNowMicros()) && channel.isOpen()) {
             policy.startProbe(TcpInfo.read(channel), getNowMicros());
-            channel.flush();
+            sink.flushFrames();
             scheduleRelease(0);
         }
     }
@@ -104,11 +112,11 @@ final class Pacer {
         }
         while (!heldWrites.isEmpty() && channel.isOpen() && policy.admitsWrite(TcpInfo.read(channel))) {
             for (int byteCount = 0; byteCount < MIN_RELEASE_BYTES && !heldWrites.isEmpty(); ) {
-                HeldWrite held = heldWrites.remove();
-                byteCount += held.frameBytes;
-                held.write.run();
+                byte[] frame = heldWrites.remove();
+                byteCount += frame.length;
+                sink.queueFrame(frame);
             }
-            channel.flush();
+            sink.flushFrames();
         }
         if (policy.isProbing() || !heldWrites.isEmpty()) {
             scheduleRelease(Math.max(MIN_CHECK_MICROS, roundTripMicros / CHECKS_PER_ROUND_TRIP));

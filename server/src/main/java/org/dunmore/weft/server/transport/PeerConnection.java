@@ -3,25 +3,23 @@ package org.dunmore.weft.server.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalDouble;
 import javax.net.ssl.SSLException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.jspecify.annotations.Nullable;
 
 /** One federation socket: plain TCP at first, then length-prefixed frames over TLS. */
-final class PeerConnection extends ChannelInboundHandlerAdapter {
-    private static final int LENGTH_BYTES = 3;
+final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer.FrameSink {
 
     /** Far above what the protocol queues. It bounds TLS's own replies, such as key updates, to a peer that never reads. */
     static final int MAX_QUEUED_BYTES = 8 << 20;
@@ -32,7 +30,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final Listener listener;
     private final boolean outbound;
     private final ArrivalWatcher arrivals;
-    private @Nullable SslHandler sslHandler;
+    private final SocketWriter writer;
+    private final List<byte[]> unflushedFrames = new ArrayList<>();
+
+    /** The lengths of the frames whose write the listener has yet to learn of, in order. */
+    private final IntArrayFIFOQueue unreportedLengths = new IntArrayFIFOQueue();
+
+    /** How many of those frames the socket has taken. */
+    private int writtenFrameCount;
+
+    private @Nullable TlsCodec codec;
     private long id;
     /** Null until TLS completes. */
     private @Nullable Pacer pacer;
@@ -50,6 +57,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         this.listener = listener;
         arrivals = new ArrivalWatcher(channel, () -> listener.onPartialFrame(this));
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+        writer = new SocketWriter(channel);
+        channel.config().setRecvByteBufAllocator(new SharedReadBuffer());
         channel.pipeline().addLast(this);
     }
 
@@ -84,38 +93,66 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     void startTls() {
-        sslHandler = new SslHandler(tls.createEngine(outbound));
-        // The protocol times out its own dials, and PendingHandshakes times out the others.
-        sslHandler.setHandshakeTimeoutMillis(0);
-        channel.pipeline().addFirst(sslHandler, createFrameDecoder());
+        codec = new TlsCodec(tls, outbound, this::writeRecords);
+        try {
+            codec.startHandshake();
+            writer.flushQueue();
+        } catch (SSLException | CertificateException e) {
+            failConnection(e);
+        }
     }
 
-    static LengthFieldBasedFrameDecoder createFrameDecoder() {
-        return new LengthFieldBasedFrameDecoder(
-                LENGTH_BYTES + Protocol.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-    }
-
-    static ByteBuf encodeFrame(Channel channel, byte[] frame) {
-        return channel.alloc()
-                .heapBuffer(LENGTH_BYTES + frame.length)
-                .writeMedium(frame.length)
-                .writeBytes(frame);
-    }
-
-    /** Queues {@code frame} until the next flush of the channel. */
+    /** Queues {@code frame} until the next {@link #flushFrames}, or until the pacer releases it. */
     void writeFrame(byte[] frame) {
-        int frameBytes = frame.length;
-        Pacer activePacer = requireNonNull(pacer);
-        activePacer.scheduleWrite(
-                frameBytes,
-                () -> channel.write(encodeFrame(channel, frame)).addListener(result -> {
-                    if (result.isSuccess()) {
-                        activePacer.recordWritten(frameBytes);
-                        listener.onWritten(this, frameBytes);
-                    } else {
-                        failConnection(result.cause());
-                    }
-                }));
+        requireNonNull(pacer).scheduleWrite(frame);
+    }
+
+    @Override
+    public void queueFrame(byte[] frame) {
+        unflushedFrames.add(frame);
+        unreportedLengths.enqueue(frame.length);
+    }
+
+    @Override
+    public void flushFrames() {
+        if (unflushedFrames.isEmpty() || closed) {
+            return;
+        }
+        try {
+            requireNonNull(codec).encodeFrames(unflushedFrames);
+        } catch (SSLException | OutOfMemoryError e) {
+            // The error is that of the limit on direct memory; an exhausted heap ends the process.
+            failConnection(e);
+        }
+        unflushedFrames.clear();
+        writer.flushQueue();
+        reportWrittenFrames();
+    }
+
+    private void writeRecords(byte[] records, int length, int frameCount) {
+        ChannelFuture queuedWrite = writer.writeBytes(records, length);
+        if (queuedWrite == null) {
+            writtenFrameCount += frameCount;
+            return;
+        }
+        queuedWrite.addListener(result -> {
+            if (result.isSuccess()) {
+                writtenFrameCount += frameCount;
+                reportWrittenFrames();
+            } else {
+                // Deferred, because a write to a closed channel fails inside the codec.
+                channel.eventLoop().execute(() -> failConnection(result.cause()));
+            }
+        });
+    }
+
+    private void reportWrittenFrames() {
+        while (writtenFrameCount > 0 && !closed) {
+            writtenFrameCount--;
+            int frameBytes = unreportedLengths.dequeueInt();
+            requireNonNull(pacer).recordWritten(frameBytes);
+            listener.onWritten(this, frameBytes);
+        }
     }
 
     /** Resets the connection without a notification. */
@@ -133,32 +170,52 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        if (sslHandler == null && !outbound && listener.admitHandshake(this)) {
-            // Most inbound connections are probes that send nothing, so the TLS engine is created this late.
-            startTls();
-            context.pipeline().fireChannelRead(message);
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException, CertificateException {
+        if (closed) {
             return;
         }
-        ByteBuf buffer = (ByteBuf) message;
-        byte[] frame = ByteBufUtil.getBytes(buffer);
-        buffer.release();
-        if (pacer == null) {
-            failConnection(
-                    new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address"));
-        } else if (!closed) {
-            frameRead = true;
-            if (frame.length >= PackChunk.MIN_BYTES) {
-                arrivals.recordLargeFrame();
-            }
-            OptionalDouble downlinkRate =
-                    awaitsFirstFrame ? LinkRates.decodeDownlinkRate(frame) : OptionalDouble.empty();
-            awaitsFirstFrame = false;
-            if (downlinkRate.isPresent()) {
-                pacer.setPeerDownlinkRate(downlinkRate.getAsDouble());
-            } else {
-                listener.onFrame(this, frame);
-            }
+        if (codec == null && !outbound && listener.admitHandshake(this)) {
+            // Most inbound connections are probes that send nothing, so the TLS engine is created this late.
+            startTls();
+        }
+        if (codec == null) {
+            throw new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address");
+        }
+        ByteBuf input = (ByteBuf) message;
+        List<byte[]> frames = codec.decodeFrames(input.internalNioBuffer(input.readerIndex(), input.readableBytes()));
+        writer.flushQueue();
+        ServerCertificate peer = codec.getPeer();
+        if (pacer == null && peer != null && !closed) {
+            handleSecured(peer);
+        }
+        for (int index = 0; index < frames.size() && !closed; index++) {
+            handleFrame(frames.get(index));
+        }
+    }
+
+    private void handleSecured(ServerCertificate peer) throws SSLException {
+        int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
+        pacer = new Pacer(channel, this, rates.getUplinkRate());
+        if (rates.hasDownlink()) {
+            // The protocol did not write this frame, so it is not reported.
+            writtenFrameCount--;
+            requireNonNull(codec).encodeFrames(List.of(rates.encodeDownlinkFrame()));
+            writer.flushQueue();
+        }
+        listener.onSecured(this, peer, roundTripMillis);
+    }
+
+    private void handleFrame(byte[] frame) {
+        frameRead = true;
+        if (frame.length >= PackChunk.MIN_BYTES) {
+            arrivals.recordLargeFrame();
+        }
+        OptionalDouble downlinkRate = awaitsFirstFrame ? LinkRates.decodeDownlinkRate(frame) : OptionalDouble.empty();
+        awaitsFirstFrame = false;
+        if (downlinkRate.isPresent()) {
+            requireNonNull(pacer).setPeerDownlinkRate(downlinkRate.getAsDouble());
+        } else {
+            listener.onFrame(this, frame);
         }
     }
 
@@ -169,24 +226,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
         frameRead = false;
         arrivals.recordRead();
-    }
-
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event)
-            throws SSLException, CertificateException {
-        if (event instanceof SslHandshakeCompletionEvent handshake && !closed) {
-            if (handshake.isSuccess()) {
-                ServerCertificate peer = tls.getPeer(requireNonNull(sslHandler).engine());
-                int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
-                pacer = new Pacer(channel, rates.getUplinkRate());
-                if (rates.hasDownlink()) {
-                    var _ = channel.writeAndFlush(encodeFrame(channel, rates.encodeDownlinkFrame()));
-                }
-                listener.onSecured(this, peer, roundTripMillis);
-            } else {
-                failConnection(handshake.cause());
-            }
-        }
     }
 
     @Override

@@ -28,6 +28,10 @@ public final class PollInterval {
     /** The hops of a large room use the rest of those 50 ms. */
     private static final long MIN_RESPONSE_MILLIS = 10;
 
+    // The longest interval of responses outside a catch-up, and the utilization from which it applies.
+    private static final long BUSY_RESPONSE_MILLIS = 30;
+    private static final double BUSY_UTILIZATION = 0.2;
+
     private static final int POLLS_PER_RESPONSE = 3;
 
     // What a catch-up and starvation add to the response and send intervals. A message then has 2 s.
@@ -42,15 +46,21 @@ public final class PollInterval {
 
     private double meanWaitShare;
     private long slackMillis;
+    private long busyResponseMillis;
     private long nanos;
 
     public long getNanos() {
         return nanos;
     }
 
-    /** Returns the least time between two responses with new events to one user's long polls. */
-    public long getResponseIntervalMillis() {
+    /** Returns the least time between two batches of responses to long polls. */
+    public long getMinResponseIntervalMillis() {
         return MIN_RESPONSE_MILLIS + TimeUnit.NANOSECONDS.toMillis(POLLS_PER_RESPONSE * nanos) + slackMillis;
+    }
+
+    /** Returns how long the next batch of responses may wait if all its events are recent. */
+    public long getMaxResponseIntervalMillis() {
+        return Math.max(getMinResponseIntervalMillis(), busyResponseMillis);
     }
 
     /** Returns the least time between two batches of live events to one peer. */
@@ -64,12 +74,13 @@ public final class PollInterval {
     }
 
     /** Takes the shares of the last period in which the loop's thread ran, and in which it waited for a core. */
-    void recordSample(double runShare, double waitShare, boolean catchingUp) {
+    public void recordSample(double runShare, double waitShare, boolean catchingUp) {
         double utilization = Math.min(1, runShare + waitShare);
         meanWaitShare += SAMPLE_WEIGHT * (waitShare - meanWaitShare);
         double loadNanos =
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         nanos = (long) (loadNanos + STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE));
+        busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
         slackMillis =
                 (long) ((catchingUp ? CATCH_UP_SLACK_MILLIS * utilization : 0) + STARVED_SLACK_MILLIS * starvation);

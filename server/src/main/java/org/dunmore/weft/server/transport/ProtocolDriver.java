@@ -5,8 +5,8 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetAddress;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,7 +37,9 @@ public final class ProtocolDriver {
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
     private final Long2ObjectOpenHashMap<PeerConnection> connections = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<SocketDial> dials = new Long2ObjectOpenHashMap<>();
-    private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
+    /** Can name a connection more than once. */
+    private final List<PeerConnection> unflushedConnections = new ArrayList<>();
+
     private final TransportCounters counters = new TransportCounters();
     private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
     private boolean failed;
@@ -109,9 +111,11 @@ public final class ProtocolDriver {
         }
         try {
             long delayMillis = protocol.poll();
-            protocol.drainEffects().forEach(this::performEffect);
-            unflushedChannels.forEach(Channel::flush);
-            unflushedChannels.clear();
+            for (Effect effect : protocol.drainEffects()) {
+                performEffect(effect);
+            }
+            unflushedConnections.forEach(PeerConnection::flushFrames);
+            unflushedConnections.clear();
             return delayMillis;
         } catch (RuntimeException | Error e) {
             reportFailure(e);
@@ -131,7 +135,7 @@ public final class ProtocolDriver {
             case Effect.Send(long id, byte[] frame) ->
                 applyToConnection(id, connection -> {
                     connection.writeFrame(frame);
-                    unflushedChannels.add(connection.getChannel());
+                    unflushedConnections.add(connection);
                 });
             case Effect.SetReading(long id, boolean enabled) ->
                 applyToConnection(

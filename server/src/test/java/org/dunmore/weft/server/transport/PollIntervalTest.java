@@ -45,15 +45,15 @@ class PollIntervalTest implements IoHandlerContext {
     void sendsAndResponsesAreBatchedMostOnHalfACore() {
         interval.recordSample(0.3, 0, false);
         assertThat(interval.getSendIntervalMillis()).isZero();
-        assertThat(interval.getResponseIntervalMillis()).isEqualTo(10);
+        assertThat(interval.getMinResponseIntervalMillis()).isEqualTo(10);
         interval.recordSample(1, 0, true);
         assertThat(interval.getSendIntervalMillis()).isEqualTo(100);
-        assertThat(interval.getResponseIntervalMillis()).isEqualTo(170);
+        assertThat(interval.getMinResponseIntervalMillis()).isEqualTo(170);
         for (int index = 0; index < 40; index++) {
             interval.recordSample(0.44, 0.56, false);
         }
         assertThat(interval.getSendIntervalMillis()).isEqualTo(100);
-        assertThat(interval.getResponseIntervalMillis()).isBetween(550L, 600L);
+        assertThat(interval.getMinResponseIntervalMillis()).isBetween(550L, 600L);
     }
 
     @Test

@@ -1,14 +1,11 @@
 package org.dunmore.weft.server.client.timeline;
 
-import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
-import org.dunmore.weft.server.transport.PollInterval;
 import org.jspecify.annotations.Nullable;
 
 /** Long-polling /sync: answers a request when it has an update, or at its timeout. */
@@ -32,16 +29,14 @@ final class SyncEndpoint {
     private static final long BUSY_RETRY_MILLIS = 1000;
 
     private final TimelineServices services;
-    private final EventLoop eventLoop;
-    private final PollInterval pollInterval;
+    private final ResponseBatcher batcher;
     private final TimeSource time;
     private long unfinishedBytes;
 
-    SyncEndpoint(TimelineServices services, EventLoop eventLoop, PollInterval pollInterval, TimeSource time) {
-        this.pollInterval = pollInterval;
+    SyncEndpoint(TimelineServices services, ResponseBatcher batcher, TimeSource time) {
+        this.batcher = batcher;
         this.time = time;
         this.services = services;
-        this.eventLoop = eventLoop;
     }
 
     CompletableFuture<Response> getSync(Request request) {
@@ -80,9 +75,7 @@ final class SyncEndpoint {
         private final SyncOptions options;
         private final long deadlineMillis;
         private final boolean isLongPoll;
-
-        /** A long poll gets new events no earlier than this. A response costs as much as 30 events in one. */
-        private long earliestMillis;
+        private final Runnable batchedCheck = this::releaseCheck;
 
         /** Advances past events that the client is not shown. */
         private SyncToken token;
@@ -95,6 +88,9 @@ final class SyncEndpoint {
 
         private boolean closed;
 
+        /** Whether the queued check has already waited for a batch of responses. */
+        private boolean released;
+
         /** Non-null while it is in the queue. */
         private @Nullable Runnable bulkTask;
 
@@ -103,9 +99,6 @@ final class SyncEndpoint {
             this.user = user;
             this.options = options;
             this.token = token;
-            earliestMillis = Math.min(
-                    user.lastResponseMillis + pollInterval.getResponseIntervalMillis(),
-                    time.getMonotonicMillis() + timeoutMillis);
             deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
             isLongPoll = timeoutMillis >= MIN_LONG_POLL_MILLIS;
         }
@@ -117,6 +110,29 @@ final class SyncEndpoint {
 
         @Override
         public void scheduleCheck() {
+            if (!isBatched()) {
+                queueCheck();
+                return;
+            }
+            if (!token.pendingRooms().isEmpty() && countBacklog() > MAX_LIVE_BACKLOG) {
+                queueBulkTask();
+            }
+            batcher.addCheck(batchedCheck);
+        }
+
+        /** Returns whether a room has changed, and the request's timeout leaves time to wait for other changes. */
+        private boolean isBatched() {
+            return !isImmediate()
+                    && services.registry().getChangeLog().getLastNumber() > token.changeNumber()
+                    && batcher.releasesBefore(deadlineMillis);
+        }
+
+        private void releaseCheck() {
+            released = true;
+            queueCheck();
+        }
+
+        private void queueCheck() {
             if (countBacklog() > MAX_LIVE_BACKLOG) {
                 queueBulkTask();
                 if (isImmediate() || !isLongPoll) {
@@ -128,13 +144,10 @@ final class SyncEndpoint {
 
         @Override
         public void run() {
-            long now = time.getMonotonicMillis();
-            if (isLongPoll && now < earliestMillis && countBacklog() > 0) {
-                var _ = eventLoop.schedule(
-                        () -> services.workQueue().addLiveTask(viewer.userId(), this),
-                        earliestMillis - now,
-                        TimeUnit.MILLISECONDS);
-                earliestMillis = now;
+            boolean waitsForBatch = !released && !closed && isBatched();
+            released = false;
+            if (waitsForBatch) {
+                batcher.addCheck(batchedCheck);
             } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
                 tryResponding(false);
             }
@@ -202,6 +215,7 @@ final class SyncEndpoint {
                 closed = true;
                 releaseBatch();
                 user.pollCount--;
+                batcher.removeCheck(batchedCheck);
                 user.removeWaiter(this);
                 if (bulkTask != null) {
                     services.workQueue().removeBulkTask(viewer.userId(), bulkTask);
@@ -239,7 +253,9 @@ final class SyncEndpoint {
             if (isDue) {
                 String tokenText = services.tokens().formatToken(token, viewer);
                 user.setIssuedToken(tokenText, token);
-                user.lastResponseMillis = isLongPoll && !batch.isEmpty() ? now : user.lastResponseMillis;
+                if (isLongPoll && !batch.isEmpty()) {
+                    batcher.recordResponse();
+                }
                 close();
                 response.complete(batch.toResponse(tokenText));
                 batch.prefetchNextPages();

@@ -42,7 +42,10 @@ public final class TimelineApi {
                 new RoomSummaries(),
                 new SyncTokens(boots, new TokenSections(context.store())),
                 workQueue);
-        sync = new SyncEndpoint(services, context.eventLoop(), context.pollInterval(), context.time());
+        ResponseBatcher batcher = new ResponseBatcher(context.eventLoop(), context.pollInterval(), context.time());
+        rooms.addAppendListener(
+                room -> batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
+        sync = new SyncEndpoint(services, batcher, context.time());
 
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(

@@ -1,0 +1,82 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.transport.PollInterval;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResponseBatcherTest implements TimeSource {
+    private static final long START_WALL_MILLIS = 1_000_000;
+
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final PollInterval interval = new PollInterval();
+    private final ResponseBatcher batcher = new ResponseBatcher(channel.eventLoop(), interval, this);
+    private final List<Long> releaseTimes = new ArrayList<>();
+    private long nowMillis;
+
+    @BeforeEach
+    void respondAtTimeZero() {
+        channel.freezeTime();
+        batcher.addCheck(batcher::recordResponse);
+        channel.runPendingTasks();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.0, 1000000, 10",
+        "0.5, 1000000, 30",
+        "0.5, 999990, 20",
+        "0.5, -9223372036854775808, 10",
+        "0.5, 9223372036854775807, 30"
+    })
+    void releasesAllChecksWhenTheOldestEventIsDue(double utilization, long originTimestamp, long expectedMillis) {
+        interval.recordSample(utilization, 0, false);
+        addCheck();
+        advanceClock(5);
+        batcher.recordEvent(originTimestamp);
+        addCheck();
+        advanceClock(50);
+        assertThat(releaseTimes).containsExactly(expectedMillis, expectedMillis);
+    }
+
+    @Test
+    void releaseWithoutResponseDelaysNoLaterCheck() {
+        interval.recordSample(0.5, 0, false);
+        addCheck();
+        advanceClock(31);
+        batcher.recordEvent(getWallMillis());
+        addCheck();
+        channel.runPendingTasks();
+        assertThat(releaseTimes).containsExactly(30L, 31L);
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return START_WALL_MILLIS + nowMillis;
+    }
+
+    private void addCheck() {
+        batcher.addCheck(() -> releaseTimes.add(nowMillis));
+    }
+
+    private void advanceClock(int millis) {
+        for (int step = 0; step < millis; step++) {
+            nowMillis++;
+            channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+        }
+    }
+}
