@@ -96,6 +96,14 @@ class RegistrationTest {
         server.toUser(server.logIn("amal", "secret")).sendText(roomId, "back").assertOk();
     }
 
+    @Test
+    void aBanOfAUserWhoNeverJoinedDoesNotReserveTheName() {
+        ApiFixture.User amal = server.registerUser("amal");
+        amal.post("/rooms/" + amal.createRoom("{}") + "/ban", "{'user_id':'@bo:a.test'}")
+                .assertOk();
+        anonymous.get("/register/available?username=bo").assertOk();
+    }
+
     private static String createTokenRequest(String name, String token) {
         return "{'username':'%s','password':'secret','auth':{'type':'m.login.registration_token','token':'%s'}}"
                 .formatted(name, token);

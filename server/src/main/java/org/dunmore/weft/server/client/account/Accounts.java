@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -154,7 +153,7 @@ public final class Accounts {
         }
     }
 
-    /** Returns whether the state of {@code room} names the user, other than as someone who was invited and never answered. */
+    /** Returns whether the state of {@code room} names the user, other than as the target of other users' member events. */
     private static boolean isReservedByRoom(String userId, Room room) {
         if (!room.getStateGraph().namesUser(userId)) {
             return false;
@@ -164,7 +163,7 @@ public final class Accounts {
                         Objects::nonNull,
                         StateEvent::getReplacedEvent)
                 .toList();
-        return memberEvents.stream().noneMatch(event -> event.getMembership() == Membership.INVITE)
+        return memberEvents.isEmpty()
                 || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
     }
 
