@@ -17,6 +17,11 @@ final class InputThrottle extends ChannelDuplexHandler {
     /** Covers a TLS handshake, a CORS preflight and an ordinary request. */
     private static final int ALLOWANCE_BYTES = 8 << 10;
 
+    /** Longer input is decoded in steps, so that little follows a head for which {@link #endAllowance} is called. */
+    private static final int MAX_UNDIVIDED_BYTES = 1 << 10;
+
+    private static final int STEP_BYTES = 128;
+
     private final Executor clientExecutor;
     private final IntPredicate byteReserver;
     private final BooleanSupplier mayReadAhead;
@@ -41,18 +46,22 @@ final class InputThrottle extends ChannelDuplexHandler {
         remainingAllowanceBytes = ALLOWANCE_BYTES;
     }
 
+    void endAllowance() {
+        remainingAllowanceBytes = 0;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        int immediateBytes = deferredInput.isEmpty() ? Math.min(remainingAllowanceBytes, input.readableBytes()) : 0;
-        remainingAllowanceBytes -= immediateBytes;
-        if (immediateBytes == input.readableBytes()) {
-            context.fireChannelRead(input);
-            return;
-        }
-        if (immediateBytes > 0) {
-            // The head identifies the user. A slice would let the decoder retain all of input.
-            context.fireChannelRead(input.readBytes(immediateBytes));
+        while (deferredInput.isEmpty() && remainingAllowanceBytes > 0) {
+            if (input.readableBytes() <= MAX_UNDIVIDED_BYTES) {
+                remainingAllowanceBytes -= input.readableBytes();
+                context.fireChannelRead(input);
+                return;
+            }
+            remainingAllowanceBytes -= STEP_BYTES;
+            // A slice would let the decoder retain all of input.
+            context.fireChannelRead(input.readBytes(STEP_BYTES));
         }
         if (byteReserver.test(input.capacity())) {
             deferredInput.add(input);

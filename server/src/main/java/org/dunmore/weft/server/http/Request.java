@@ -104,6 +104,15 @@ public final class Request {
         return value == null ? defaultValue : (int) Math.min(Long.parseLong(value), maxValue);
     }
 
+    /** Returns false for a missing parameter. */
+    public boolean getQueryBoolean(String name) {
+        String value = findQueryParameter(name);
+        if (value != null && !value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+            throw MatrixException.createInvalidParameterError("query parameter " + name + " must be true or false");
+        }
+        return Boolean.parseBoolean(value);
+    }
+
     public @Nullable String findHeader(String name) {
         return headers.get(name);
     }

@@ -102,6 +102,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         Exchange exchange = new Exchange(
                 head, headBytes, request, server.router.identifyClient(request), server.limits.maxBodyBytes());
         incoming = exchange;
+        if (exchange.isChunked) {
+            // The time to decode chunks is not proportional to their bytes, and the head has identified the client.
+            throttle.endAllowance();
+        }
         if (!connection.isInProgress()) {
             share.setClientId(exchange.clientId);
         }

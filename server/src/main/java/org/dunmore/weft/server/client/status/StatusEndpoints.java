@@ -115,7 +115,7 @@ public final class StatusEndpoints {
         ObjectNode response = JsonFields.createObject();
         ArrayNode chunk = response.putArray("chunk");
         TimelineAccess access = timeline.openAccess(request);
-        boolean includesEvents = "true".equals(request.findQueryParameter("include_events"));
+        boolean includesEvents = request.getQueryBoolean("include_events");
         for (LateArrivals.LateMessage message : page.messages()) {
             String json = access.renderEvent(message.event().getPosition());
             if (json != null) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.TimeSource;
@@ -29,6 +30,7 @@ final class SyncEndpoint {
     private static final long BUSY_RETRY_MILLIS = 1000;
 
     private final TimelineServices services;
+    private final Cache<SyncOptions.Parameters, SyncOptions> optionsCache = SyncOptions.createCache();
     private final ResponseBatcher batcher;
     private final TimeSource time;
     private long unfinishedBytes;
@@ -46,7 +48,8 @@ final class SyncEndpoint {
             throw MatrixException.createLimitExceededError(
                     "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
         }
-        SyncOptions.Parsed parsed = SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions);
+        SyncOptions.Parsed parsed =
+                SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions, optionsCache);
         user.lastOptions = parsed.retainedBytes() <= MAX_CACHED_OPTIONS_BYTES ? parsed : null;
         SyncToken token = getToken(request, viewer, user);
         request.addRetainedBytes(parsed.retainedBytes() + token.estimateRetainedBytes());

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
@@ -30,29 +32,47 @@ record SyncOptions(
     private static final String GAPLESS_FLAG = "org.dunmore.weft.gapless";
     private static final int MAX_PARTIAL_VIEW_BACKLOG = 1000;
 
-    /** Options with the value of the parameter {@code filter}. A stored filter never changes. */
-    record Parsed(String filterText, SyncOptions options, int retainedBytes) {}
+    /** What determines the options. A stored filter never changes. */
+    record Parameters(
+            String userId, String filterText, boolean fullState, boolean useStateAfter, ContentCoding coding) {}
+
+    record Parsed(Parameters parameters, SyncOptions options, int retainedBytes) {}
+
+    /** Returns a cache of the options that requests hold, so that a flood of requests fills no heap with copies. */
+    static Cache<Parameters, SyncOptions> createCache() {
+        return Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+    }
 
     /** Returns {@code previous}, the result for the user's last request, if {@code request} has the same options. */
-    static Parsed parseRequest(Request request, Viewer viewer, UserDataSource userData, @Nullable Parsed previous) {
+    static Parsed parseRequest(
+            Request request,
+            Viewer viewer,
+            UserDataSource userData,
+            @Nullable Parsed previous,
+            Cache<Parameters, SyncOptions> cache) {
         String text = Objects.requireNonNullElse(request.findQueryParameter("filter"), "");
-        boolean fullState = "true".equals(request.findQueryParameter("full_state"));
-        boolean useStateAfter = "true".equals(request.findQueryParameter("use_state_after"));
-        if (previous != null
-                && text.equals(previous.filterText)
-                && fullState == previous.options.fullState
-                && useStateAfter == previous.options.useStateAfter
-                && request.getResponseCoding() == previous.options.coding) {
+        Parameters parameters = new Parameters(
+                viewer.userId(),
+                text,
+                request.getQueryBoolean("full_state"),
+                request.getQueryBoolean("use_state_after"),
+                request.getResponseCoding());
+        if (previous != null && previous.parameters.equals(parameters)) {
             return previous;
         }
+        SyncOptions options = cache.get(parameters, _ -> fromParameters(parameters, userData));
+        return new Parsed(parameters, options, text.length() + options.estimateRetainedBytes());
+    }
+
+    private static SyncOptions fromParameters(Parameters parameters, UserDataSource userData) {
+        String text = parameters.filterText;
         JsonNode filter = text.isEmpty()
                 ? Json.MAPPER.missingNode()
-                : text.startsWith("{") ? EventFilter.parseInline(text) : userData.findFilter(viewer.userId(), text);
+                : text.startsWith("{") ? EventFilter.parseInline(text) : userData.findFilter(parameters.userId, text);
         if (filter == null) {
             throw MatrixException.createInvalidParameterError("query parameter filter names no filter of this user");
         }
-        SyncOptions options = fromFilter(filter, fullState, useStateAfter, request.getResponseCoding());
-        return new Parsed(text, options, text.length() + options.estimateRetainedBytes());
+        return fromFilter(filter, parameters.fullState, parameters.useStateAfter, parameters.coding);
     }
 
     private int estimateRetainedBytes() {

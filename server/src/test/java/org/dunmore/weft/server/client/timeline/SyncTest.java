@@ -413,6 +413,7 @@ class SyncTest extends TwoServerRoom {
                 "filter=7",
                 "filter={",
                 "timeout=-1",
+                "full_state=1",
                 TestUser.encodeFilter("{'room':{'rooms':7}}"))) {
             alice.get("/sync?" + query).assertError(400, "M_INVALID_PARAM");
         }
