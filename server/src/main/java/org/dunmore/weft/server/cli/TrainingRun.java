@@ -11,6 +11,8 @@ import java.util.Map;
 public final class TrainingRun {
     private static final int BACKLOG_MESSAGE_COUNT = 600;
     private static final int LIVE_MESSAGE_COUNT = 150;
+    private static final int SEARCH_COUNT = 5;
+    private static final String MULTILINGUAL_TEXT = "Water, água, вода, مَاء, ውሃ, 水 💧\n".repeat(100);
 
     private TrainingRun() {}
 
@@ -32,6 +34,11 @@ public final class TrainingRun {
                         .asString();
             }
             receiver.get("/rooms/" + roomId + "/messages?dir=b&limit=500");
+            sender.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.topic", Map.of("topic", MULTILINGUAL_TEXT));
+            for (int index = 0; index < SEARCH_COUNT; index++) {
+                sender.post(
+                        "/search", Map.of("search_categories", Map.of("room_events", Map.of("search_term", "water"))));
+            }
             federation.createAdminClient("second.invalid").get("/rooms/" + roomId);
             federation.stopServer("second.invalid");
             federation.startServer("second.invalid");

@@ -15,7 +15,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.jspecify.annotations.Nullable;
 
-/** Finds one page of the newest matching events by reading the logs. It stores no index (journal/search.md). */
+/** Finds one page of the newest matching events by reading the blocks of the logs that {@link BlockFilters} admit. */
 public final class MessageScan {
     /** The searched content property of each event type. */
     public static final Map<String, String> PROPERTIES_BY_TYPE =
@@ -26,6 +26,7 @@ public final class MessageScan {
 
     private static final int ROWS_PER_CLOCK_READ = 16;
 
+    private final BlockFilters filters;
     private final SearchTerms terms;
     private final Set<String> properties;
     private final int limit;
@@ -37,8 +38,14 @@ public final class MessageScan {
 
     /** {@code upperBound} is the last hit of the previous page, or null. */
     public MessageScan(
-            List<Room> rooms, SearchTerms terms, Set<String> properties, int limit, @Nullable SearchHit upperBound) {
+            List<Room> rooms,
+            BlockFilters filters,
+            SearchTerms terms,
+            Set<String> properties,
+            int limit,
+            @Nullable SearchHit upperBound) {
         this.rooms = new ArrayDeque<>(terms.getWords().isEmpty() ? List.of() : rooms);
+        this.filters = filters;
         this.terms = terms;
         this.properties = properties;
         this.limit = limit;
@@ -55,6 +62,14 @@ public final class MessageScan {
         Room room = rooms.element();
         endPosition = Math.min(endPosition, room.getLength());
         while (endPosition > 0) {
+            if (endPosition % BlockFilters.BLOCK_EVENT_COUNT == 0
+                    && !filters.mayMatchBlock(room, endPosition / BlockFilters.BLOCK_EVENT_COUNT - 1, terms)) {
+                endPosition -= BlockFilters.BLOCK_EVENT_COUNT;
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    return;
+                }
+                continue;
+            }
             StoredEvent event = room.getEvent(--endPosition);
             boolean candidate = isCandidate(event);
             if (candidate && matchesBody(event.getBody()) && visibility.test(endPosition)) {
@@ -102,8 +117,10 @@ public final class MessageScan {
 
     private boolean matchesBody(EventBody body) {
         String property = PROPERTIES_BY_TYPE.get(body.type());
-        return property != null
-                && properties.contains(property)
-                && terms.matchesText(Contents.parseContent(body).path(property).stringValue(""));
+        return property != null && properties.contains(property) && terms.matchesText(readText(body, property));
+    }
+
+    static String readText(EventBody body, String property) {
+        return Contents.parseContent(body).path(property).stringValue("");
     }
 }

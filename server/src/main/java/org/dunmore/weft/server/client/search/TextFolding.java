@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
 import java.text.Normalizer;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,18 @@ final class TextFolding {
 
     static String foldText(String text) {
         StringBuilder folded = new StringBuilder(text.length());
-        text.codePoints().forEach(codePoint -> folded.append(foldCodePoint(codePoint)));
+        int index = 0;
+        while (index < text.length()) {
+            char unit = FOLDED_UNITS[text.charAt(index)];
+            if (unit != 0) {
+                folded.append(unit);
+                index++;
+            } else {
+                int codePoint = text.codePointAt(index);
+                folded.append(foldCodePoint(codePoint));
+                index += Character.charCount(codePoint);
+            }
+        }
         return folded.toString();
     }
 
@@ -42,20 +54,29 @@ final class TextFolding {
         }
         String folded = CACHE[codePoint];
         if (folded == null) {
-            StringBuilder letters = new StringBuilder();
-            IGNORED_CHARACTERS
-                    .matcher(Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD))
-                    .replaceAll("")
-                    .codePoints()
-                    .map(TextFolding::foldLetter)
-                    .forEach(letters::appendCodePoint);
-            folded = letters.toString();
+            // Thousands of ideographs fold to themselves, and would otherwise slow the first search.
+            folded = Character.UnicodeBlock.CJK_UNIFIED_IDEOGRAPHS.equals(Character.UnicodeBlock.of(codePoint))
+                    ? Character.toString(codePoint)
+                    : computeFolding(codePoint);
             CACHE[codePoint] = folded;
-            if (folded.length() == 1 && codePoint < FOLDED_UNITS.length) {
+            if (folded.length() == 1 && codePoint < FOLDED_UNITS.length && !Character.isSurrogate((char) codePoint)) {
                 FOLDED_UNITS[codePoint] = folded.charAt(0);
             }
         }
         return folded;
+    }
+
+    private static String computeFolding(int codePoint) {
+        StringBuilder letters = new StringBuilder();
+        IGNORED_CHARACTERS
+                .matcher(Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD))
+                .replaceAll("")
+                .toLowerCase(Locale.ROOT)
+                .toUpperCase(Locale.ROOT)
+                .codePoints()
+                .map(TextFolding::foldLetter)
+                .forEach(letters::appendCodePoint);
+        return letters.toString();
     }
 
     private static int foldLetter(int codePoint) {
@@ -68,6 +89,6 @@ final class TextFolding {
             // After these two consonants, the fourth vowel sounds like the first.
             return vowelIndex == 3 && (row == ETHIOPIC_HA || row == ETHIOPIC_GLOTTAL_A) ? row : row + vowelIndex;
         }
-        return LETTER_VARIANTS.getOrDefault(codePoint, Character.toLowerCase(Character.toUpperCase(codePoint)));
+        return LETTER_VARIANTS.getOrDefault(codePoint, Character.toLowerCase(codePoint));
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.client.search.MessageScan;
 import org.dunmore.weft.server.client.search.SearchHit;
 import org.dunmore.weft.server.http.MatrixException;
@@ -14,7 +15,7 @@ import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 
 /** {@code /search}: scans the rooms in which the user is or was joined, as bulk work that yields to a heal. */
-record SearchEndpoint(TimelineServices services) {
+record SearchEndpoint(TimelineServices services, BlockFilters filters) {
     CompletableFuture<Response> searchEvents(Request request) {
         Viewer viewer = services.userData().authenticateRequest(request);
         JsonFields category =
@@ -27,6 +28,7 @@ record SearchEndpoint(TimelineServices services) {
         String token = request.findQueryParameter("next_batch");
         MessageScan scan = new MessageScan(
                 listRooms(viewer, criteria.filter()),
+                filters,
                 criteria.terms(),
                 criteria.properties(),
                 criteria.getLimit(),

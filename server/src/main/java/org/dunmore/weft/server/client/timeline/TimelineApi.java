@@ -7,6 +7,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Router;
@@ -22,6 +23,7 @@ public final class TimelineApi {
 
     private final TimelineServices services;
     private final SyncEndpoint sync;
+    private final SearchEndpoint search;
 
     public TimelineApi(ServerContext context, UserDataSource userData) {
         RoomRegistry rooms = context.rooms();
@@ -52,6 +54,8 @@ public final class TimelineApi {
                         services.pageCache()::clear, PAGE_CACHE_MILLIS, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
         AutoSealer.startPolling(context, services.views());
         BackgroundIndexer.startIndexing(context, services);
+        SearchIndexer.startIndexing(context);
+        search = new SearchEndpoint(services, new BlockFilters(context.store()));
     }
 
     public void addRoutes(Router router) {
@@ -59,7 +63,7 @@ public final class TimelineApi {
         new RelationEndpoints(services, history).addRoutes(router);
         StateEndpoints state = new StateEndpoints(services);
         router.addAsyncRoute("GET", "/_matrix/client/v3/sync", sync::getSync)
-                .addAsyncRoute("POST", "/_matrix/client/v3/search", new SearchEndpoint(services)::searchEvents)
+                .addAsyncRoute("POST", "/_matrix/client/v3/search", search::searchEvents)
                 .addAsyncRoute("GET", ROOM_PATH + "/messages", history::getMessages)
                 .addAsyncRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
                 .addAsyncRoute("GET", ROOM_PATH + "/context/{eventId}", history::getContext)

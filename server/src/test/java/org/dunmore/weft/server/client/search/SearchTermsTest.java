@@ -7,6 +7,7 @@ import org.dunmore.weft.core.codec.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.json.JsonWriteFeature;
 
 class SearchTermsTest {
@@ -27,6 +28,10 @@ class SearchTermsTest {
         "水, 需要饮用水, true",
         "院医, 我们在医院等你, false",
         "abc, ＡＢＣ, true",
+        "GROSSE, große, true",
+        "ምግብ፡ውሃ, ውሃ፡ምግብ።, true",
+        "药，水。, 水和药, true",
+        "ماء، دواء؟, دواء وماء, true",
         "a.c, abc, false",
         "' ', abc, false"
     })
@@ -34,8 +39,17 @@ class SearchTermsTest {
         assertThat(new SearchTerms(query).matchesText(text)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"cholera", "مستوصف", "ክሊኒክ", "净水药片"})
+    void gramFilterRejectsAnAbsentWord(String word) {
+        GramFilter filter = new GramFilter();
+        filter.addText(TextFolding.foldText("chlorine for the camp, إلى المستشفى, ወደ ሐኪም, 需要饮用水"));
+        assertThat(GramFilter.mayContainAll(filter.encode(), new SearchTerms(word).getGramHashes()))
+                .isFalse();
+    }
+
     @Test
-    void thePrefilterRejectsNoMatchAndAcceptsAnyBytes() {
+    void filtersRejectNoMatchAndAcceptAnyBytes() {
         Random random = new Random(1);
         int[] alphabet = "aAbun \\/\"\n\b\t\u0001é\u0301ﻻلأሐ医한😀𠀀".codePoints().toArray();
         for (int iteration = 0; iteration < 5000; iteration++) {
@@ -50,6 +64,11 @@ class SearchTermsTest {
                     .writeValueAsBytes(text);
             assertThat(terms.matchesText(text)).isEqualTo(!terms.getWords().isEmpty());
             assertThat(terms.mayMatchJson(json, 0, json.length)).as(text).isTrue();
+            GramFilter filter = new GramFilter();
+            filter.addText(TextFolding.foldText(text));
+            assertThat(GramFilter.mayContainAll(filter.encode(), terms.getGramHashes()))
+                    .as(text)
+                    .isTrue();
             random.nextBytes(json);
             var _ = terms.mayMatchJson(json, 0, json.length);
         }

@@ -143,13 +143,16 @@ record TestUser(TestServer server, String id) {
     }
 
     CompletableFuture<Reply> startRequest(String path) {
+        return startRequest(HttpMethod.GET, path, "");
+    }
+
+    CompletableFuture<Reply> startRequest(HttpMethod method, String path, String body) {
         String version = path.matches("/rooms/[^/]+/(relations|threads).*") ? "v1" : "v3";
-        HttpRequest head =
-                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/_matrix/client/" + version + path);
+        HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, "/_matrix/client/" + version + path);
         head.headers().add("authorization", "Bearer " + id).add("accept-encoding", server.acceptEncoding);
         CompletableFuture<Response> response = new CompletableFuture<>();
         server.router.routeRequest(
-                new Request(head, new byte[0], InetAddress.getLoopbackAddress()), response::complete);
+                new Request(head, body.getBytes(UTF_8), InetAddress.getLoopbackAddress()), response::complete);
         CompletableFuture<Reply> reply = response.thenApply(Reply::fromResponse);
         server.runTasks();
         return reply;
