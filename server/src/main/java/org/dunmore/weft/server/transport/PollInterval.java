@@ -41,10 +41,14 @@ public final class PollInterval {
     /** The wait share of a saturated loop that has half a core. */
     private static final double STARVED_WAIT_SHARE = 0.55;
 
+    /** Outside a catch-up, a loop below this utilization keeps up, so slack would only delay messages. */
+    private static final double MIN_OVERLOAD_UTILIZATION = 0.8;
+
     /** Six hops at this send interval stay below the time after which an announced event counts as withheld. */
     private static final long MAX_SEND_MILLIS = 100;
 
     private double meanWaitShare;
+    private double meanUtilization;
     private long slackMillis;
     private long busyResponseMillis;
     private long nanos;
@@ -77,13 +81,16 @@ public final class PollInterval {
     public void recordSample(double runShare, double waitShare, boolean catchingUp) {
         double utilization = Math.min(1, runShare + waitShare);
         meanWaitShare += SAMPLE_WEIGHT * (waitShare - meanWaitShare);
+        meanUtilization += SAMPLE_WEIGHT * (utilization - meanUtilization);
         double loadNanos =
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         nanos = (long) (loadNanos + STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE));
         busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
-        slackMillis =
-                (long) ((catchingUp ? CATCH_UP_SLACK_MILLIS * utilization : 0) + STARVED_SLACK_MILLIS * starvation);
+        slackMillis = (long)
+                (catchingUp
+                        ? CATCH_UP_SLACK_MILLIS * utilization + STARVED_SLACK_MILLIS * starvation
+                        : STARVED_SLACK_MILLIS * starvation * scaleExcess(meanUtilization, MIN_OVERLOAD_UTILIZATION));
     }
 
     /** Maps the range from {@code threshold} to 1 onto that from 0 to 1. */

@@ -57,6 +57,14 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    void loopThatWaitsForACoreButKeepsUpHasNoSlack() {
+        for (int index = 0; index < 40; index++) {
+            interval.recordSample(0.15, 0.5, false);
+        }
+        assertThat(interval.getSendIntervalMillis()).isZero();
+    }
+
+    @Test
     @Timeout(60)
     void samplerMeasuresWorkOfTheEventLoop() throws Exception {
         Path statisticsFile = LoadSampler.STATISTICS_FILE;
