@@ -2,6 +2,7 @@ package org.dunmore.weft.core.auth;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,6 +53,15 @@ public final class PowerLevels {
     /** Explicit levels and creators, by {@link StateKey#index}. Shares nodes with the levels that these replaced. */
     private final PersistentArray<Long> users;
 
+    private final @Nullable UserChanges userChanges;
+
+    /**
+     * The entries of {@code users} that an event added, changed or removed.
+     *
+     * @param maxLevel the greatest of their old and new values
+     */
+    public record UserChanges(int[] keyIndexes, long maxLevel) {}
+
     /** Everything but {@code users}. Most events change one user only, and share this with their predecessor. */
     private record Thresholds(long[] properties, Map<String, Long> events, Map<String, Long> notifications) {
         boolean hasSameValues(Thresholds other) {
@@ -61,18 +71,41 @@ public final class PowerLevels {
         }
     }
 
-    private PowerLevels(StateKeyTable keys, boolean hasEvent, Thresholds thresholds, PersistentArray<Long> users) {
+    private PowerLevels(
+            StateKeyTable keys,
+            boolean hasEvent,
+            Thresholds thresholds,
+            PersistentArray<Long> users,
+            @Nullable PowerLevels replaced) {
         this.keys = keys;
         this.hasEvent = hasEvent;
         this.thresholds = thresholds;
         this.users = users;
+        userChanges =
+                replaced != null && thresholds.equals(replaced.thresholds) ? compareUsers(replaced.users, users) : null;
+    }
+
+    private static UserChanges compareUsers(PersistentArray<Long> oldUsers, PersistentArray<Long> newUsers) {
+        IntArrayList keyIndexes = new IntArrayList();
+        long[] maxLevel = {ABSENT};
+        newUsers.visitDifferences(oldUsers, (index, oldLevel, newLevel) -> {
+            maxLevel[0] = Math.max(
+                    maxLevel[0], Math.max(oldLevel == null ? ABSENT : oldLevel, newLevel == null ? ABSENT : newLevel));
+            return keyIndexes.add(index);
+        });
+        return new UserChanges(keyIndexes.toIntArray(), maxLevel[0]);
+    }
+
+    /** Returns the difference from the levels that these replaced, or null if a property other than {@code users} differs. */
+    public @Nullable UserChanges getUserChanges() {
+        return userChanges;
     }
 
     /** Returns the levels of a room that has no power levels event. */
     static PowerLevels createDefaults(StateKeyTable keys, List<StateKey> creators) {
         PersistentArray.Editor<Long> users = new PersistentArray<Long>().edit();
         creators.forEach(creator -> users.set(creator.index(), INFINITE));
-        return new PowerLevels(keys, false, new Thresholds(NO_PROPERTIES, Map.of(), Map.of()), users.build());
+        return new PowerLevels(keys, false, new Thresholds(NO_PROPERTIES, Map.of(), Map.of()), users.build(), null);
     }
 
     public long getUserLevel(String userId) {
@@ -197,7 +230,8 @@ public final class PowerLevels {
         }
         Thresholds parsed =
                 new Thresholds(properties, parseLevels(content, "events"), parseLevels(content, "notifications"));
-        return new PowerLevels(keys, true, parsed.hasSameValues(thresholds) ? thresholds : parsed, parseUsers(content));
+        return new PowerLevels(
+                keys, true, parsed.hasSameValues(thresholds) ? thresholds : parsed, parseUsers(content), this);
     }
 
     private PersistentArray<Long> parseUsers(ObjectNode content) {
@@ -277,7 +311,7 @@ public final class PowerLevels {
             long level = reader.readLong();
             editor.set(index, level == ABSENT ? null : level);
         }
-        return new PowerLevels(roomKeys, isEvent, nextThresholds, editor.build());
+        return new PowerLevels(roomKeys, isEvent, nextThresholds, editor.build(), this);
     }
 
     private static void writeLevels(Map<String, Long> levels, ByteWriter writer) {

@@ -76,12 +76,13 @@ final class AuthGraph {
         return index == NONE ? null : events.get(index);
     }
 
+    // These two use elements(), because C1 does not inline getInt().
     int getKeyIndex(int index) {
-        return keyIndexes.getInt(index);
+        return keyIndexes.elements()[index];
     }
 
     int getAuthIndex(int index, int role) {
-        return edgeTargets.getInt(index * ROLE_COUNT + role);
+        return edgeTargets.elements()[index * ROLE_COUNT + role];
     }
 
     int getFirstInboundEdge(int index) {
@@ -108,10 +109,19 @@ final class AuthGraph {
                 : NONE;
         int sender = selector.selectAuthEvent(event.index, change.sender().index(), SENDER_ROLE);
         // The rules for a seal read no membership of its target.
-        int target =
-                change.isSeal() || change.target().index() == change.sender().index()
-                        ? sender
-                        : selector.selectAuthEvent(event.index, change.target().index(), TARGET_ROLE);
+        boolean readsTarget =
+                !change.isSeal() && change.target().index() != change.sender().index();
+        int target = readsTarget
+                ? selector.selectAuthEvent(event.index, change.target().index(), TARGET_ROLE)
+                : sender;
+
+        // The event was accepted with its own auth events.
+        if (levels == getAuthIndex(event.index, POWER_LEVELS_ROLE)
+                && joinRules == getAuthIndex(event.index, JOIN_RULES_ROLE)
+                && sender == getAuthIndex(event.index, SENDER_ROLE)
+                && (!readsTarget || target == getAuthIndex(event.index, TARGET_ROLE))) {
+            return true;
+        }
         String violation = AuthRules.findStateViolation(
                 change,
                 getPowerLevels(levels),

@@ -40,7 +40,7 @@ final class CausalOrder {
             return false;
         }
         int landmark = landmarks.getInt(descendant);
-        return AuthGraph.getIndex(graph.getEvent(descendant).replaced) == ancestor
+        return isInLineage(ancestor, descendant)
                 || (mayBeAncestor(ancestor, landmark) && getPast(landmark).contains(ancestor))
                 || getPast(descendant).contains(ancestor);
     }
@@ -50,12 +50,14 @@ final class CausalOrder {
      * or NONE. Takes a logarithmic number of steps.
      */
     int skipDescendants(int startIndex, int ancestor) {
-        if (startIndex != ancestor && !isAncestor(ancestor, startIndex)) {
+        if (isInLineage(ancestor, startIndex)) {
+            return AuthGraph.getIndex(graph.getEvent(ancestor).replaced);
+        }
+        if (!isAncestor(ancestor, startIndex)) {
             return startIndex;
         }
         StateEvent descendant = findEarlyDescendant(graph.getEvent(startIndex), ancestor);
-        StateEvent result =
-                descendant.findOldestInLineage(event -> event.index == ancestor || isAncestor(ancestor, event.index));
+        StateEvent result = descendant.findOldestInLineage(event -> isAncestor(ancestor, event.index));
         return AuthGraph.getIndex(result.replaced);
     }
 
@@ -83,6 +85,11 @@ final class CausalOrder {
         frontierTimes.size(Math.min(frontierTimes.size(), table.size() + 1));
     }
 
+    private boolean isInLineage(int index, int startIndex) {
+        return graph.getKeyIndex(index) == graph.getKeyIndex(startIndex)
+                && graph.getEvent(startIndex).findInLineage(graph.getEvent(index).lineageLength).index == index;
+    }
+
     private boolean mayBeAncestor(int ancestor, int descendant) {
         return ancestor < descendant && getLogicalTime(ancestor) < getLogicalTime(descendant);
     }
@@ -94,8 +101,7 @@ final class CausalOrder {
     private StateEvent findEarlyDescendant(StateEvent start, int ancestor) {
         int minLength = start.findOldestInLineage(event -> mayBeAncestor(ancestor, event.index)).lineageLength;
         for (int distance = 0; minLength + distance < start.lineageLength; distance = 4 * distance + 3) {
-            int length = minLength + distance;
-            StateEvent candidate = start.findOldestInLineage(event -> event.lineageLength >= length);
+            StateEvent candidate = start.findInLineage(minLength + distance);
             if (isAncestor(ancestor, candidate.index)) {
                 return candidate;
             }

@@ -16,7 +16,7 @@ import org.dunmore.weft.core.auth.StateKeyTable;
  * overwritten by its ancestors.
  */
 final class CausalReplay {
-    private static final int VISITED = ConflictedSet.FIRST_REPLAY_FLAG;
+    private static final int VISITED = ConflictedLevels.COVERED << 1;
     private static final int REJECTED = VISITED << 1;
 
     /** Marks an event whose verdict is final. That of a non-power event in the power phase is provisional. */
@@ -32,6 +32,7 @@ final class CausalReplay {
     private final ConflictedSet conflicts;
     private final CausalOrder causalOrder;
     private final WrittenEvents writtenEvents;
+    private final ConflictedLevels conflictedLevels;
     private final AuthGraph.AuthSelector authSelector = this::selectAuthEvent;
 
     /** Holds the index of an event to enter, or the complement of one whose auth events are done. */
@@ -44,29 +45,39 @@ final class CausalReplay {
     private int commonLevels;
 
     /** @param affectsPower whether another power event may read the key of {@code event} */
-    private record QueueEntry(StateEvent event, boolean affectsPower, long rank, int deferralCount)
+    private record QueueEntry(StateEvent event, boolean affectsPower, long rank, int deferralCount, long timestamp)
             implements Comparable<QueueEntry> {
+        QueueEntry(StateEvent event, boolean affectsPower, long rank, int deferralCount) {
+            this(event, affectsPower, rank, deferralCount, event.getTimestamp());
+        }
+
         @Override
         public int compareTo(QueueEntry other) {
             if (affectsPower != other.affectsPower) {
                 return affectsPower ? -1 : 1;
             }
-            return rank != other.rank
-                    ? Long.compare(other.rank, rank)
+            if (rank != other.rank) {
+                return Long.compare(other.rank, rank);
+            }
+            return timestamp != other.timestamp
+                    ? Long.compare(timestamp, other.timestamp)
                     : EventOrder.compareTimestampAndId(event, other.event);
         }
     }
 
-    CausalReplay(AuthGraph graph, ConflictedSet conflicts, CausalOrder causalOrder) {
+    CausalReplay(AuthGraph graph, ConflictedSet conflicts, CausalOrder causalOrder, WorkCounter work) {
         this.graph = graph;
         this.conflicts = conflicts;
         this.causalOrder = causalOrder;
         writtenEvents = new WrittenEvents(graph, causalOrder);
+        conflictedLevels = new ConflictedLevels(graph, conflicts, work);
     }
 
     /** Builds the partial state of {@link #conflicts}. */
     void replayEvents() {
-        commonLevels = findCommonLevels();
+        IntArrayList levelsEvents = conflicts.listEvents(StateKeyTable.POWER_LEVELS_INDEX);
+        commonLevels = findCommonLevels(levelsEvents);
+        conflictedLevels.summarizeEvents(commonLevels, levelsEvents);
         replayPowerEvents();
         for (int i = 0; i < conflicts.events.size(); i++) {
             int index = conflicts.events.getInt(i);
@@ -82,13 +93,10 @@ final class CausalReplay {
         writtenEvents.releasePasts();
     }
 
-    private int findCommonLevels() {
+    private int findCommonLevels(IntArrayList levelsEvents) {
         StateEvent latest = null;
-        for (int i = 0; i < conflicts.events.size(); i++) {
-            int index = conflicts.events.getInt(i);
-            StateEvent replaced = graph.getKeyIndex(index) == StateKeyTable.POWER_LEVELS_INDEX
-                    ? graph.getEvent(index).replaced
-                    : null;
+        for (int i = 0; i < levelsEvents.size(); i++) {
+            StateEvent replaced = graph.getEvent(levelsEvents.getInt(i)).replaced;
             if (replaced != null
                     && !conflicts.hasFlag(replaced.index, ConflictedSet.FULL_CONFLICTED)
                     && (latest == null || LINEAGE_ORDER.compare(replaced, latest) > 0)) {
@@ -181,11 +189,18 @@ final class CausalReplay {
         }
     }
 
-    /** Returns the event that the event {@code index} reads for {@code keyIndex}, the key of its auth {@code role}. */
+    /** Returns the event that the event {@code index} reads for {@code keyIndex}, the key of its auth {@code role}, or an equivalent one. */
     private int selectAuthEvent(int index, int keyIndex, int role) {
         int ownEvent = skipRejectedEvents(graph.getAuthIndex(index, role));
         int currentEvent = getCurrentEvent(keyIndex);
         if (currentEvent == ownEvent || currentEvent == NONE) {
+            return ownEvent;
+        }
+        // The event reads a covered one: an older event of the lineage is an ancestor of ownEvent.
+        if (role == AuthGraph.POWER_LEVELS_ROLE
+                && conflictedLevels.isCovered(ownEvent)
+                && conflictedLevels.isCovered(currentEvent)
+                && conflictedLevels.isUnaffected(graph.getEvent(index))) {
             return ownEvent;
         }
         int candidate = skipRejectedEvents(causalOrder.skipDescendants(currentEvent, index));

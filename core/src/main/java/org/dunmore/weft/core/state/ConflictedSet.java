@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.IntFunction;
+import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /** The events that one resolution replays, and its partial state. One instance serves all resolutions of a room. */
@@ -28,6 +29,9 @@ final class ConflictedSet {
     private final AuthGraph graph;
     private final WorkCounter work;
     private RoomState base = RoomState.EMPTY;
+
+    /** By key index: the events of {@link #base} that nearly every replayed event reads. */
+    private final int[] baseSettings = new int[StateKeyTable.JOIN_RULES_INDEX + 1];
 
     /** By key index: 1 plus the index of the event in the partial state. All zero between resolutions. */
     private int[] partialState = new int[0];
@@ -65,6 +69,16 @@ final class ConflictedSet {
         return index != NONE && (flags[index] & flag) != 0;
     }
 
+    IntArrayList listEvents(int keyIndex) {
+        IntArrayList indexes = new IntArrayList();
+        for (int i = 0; i < events.size(); i++) {
+            if (graph.getKeyIndex(events.getInt(i)) == keyIndex) {
+                indexes.add(events.getInt(i));
+            }
+        }
+        return indexes;
+    }
+
     void addEvent(int index) {
         if (flags[index] == 0) {
             flags[index] = FULL_CONFLICTED;
@@ -83,8 +97,10 @@ final class ConflictedSet {
 
     /** Returns the index of the event that every input state has for {@code keyIndex}, or NONE. */
     int getUnconflictedEvent(int keyIndex) {
-        StateEvent event = base.getByKeyIndex(keyIndex);
-        return event != null && (flags[event.index] & CONFLICTED) == 0 ? event.index : NONE;
+        int index = keyIndex < baseSettings.length
+                ? baseSettings[keyIndex]
+                : AuthGraph.getIndex(base.getByKeyIndex(keyIndex));
+        return hasFlag(index, CONFLICTED) ? NONE : index;
     }
 
     /** Returns the partial state overwritten with the unconflicted keys. It shares memory with {@code base}. */
@@ -101,6 +117,9 @@ final class ConflictedSet {
 
     private void startResolution(RoomState base, IntArrayList initialEvents) {
         this.base = base;
+        for (int keyIndex = 0; keyIndex < baseSettings.length; keyIndex++) {
+            baseSettings[keyIndex] = AuthGraph.getIndex(base.getByKeyIndex(keyIndex));
+        }
         events = initialEvents;
         flags = ByteArrays.grow(flags, graph.size());
         partialState = IntArrays.grow(partialState, graph.keys.size());

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
+import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.collection.PersistentBitSet;
@@ -26,6 +27,7 @@ final class FrontierMerger {
     private final WorkCounter work;
     private final FrontierCache<Ancestry> ancestries;
     private final FrontierCache<int[]> wideElements;
+    private final BiFunction<Ancestry, IntList, Ancestry> ancestryDeriver = this::deriveAncestry;
 
     /** A bit for each event index. All zero between merges. */
     private long[] candidateWords = new long[0];
@@ -206,7 +208,7 @@ final class FrontierMerger {
     }
 
     private Ancestry getAncestry(int frontier) {
-        return ancestries.getOrRebuild(frontier, this::deriveAncestry);
+        return ancestries.getOrRebuild(frontier, ancestryDeriver);
     }
 
     private Ancestry deriveAncestry(Ancestry base, IntList path) {

@@ -115,6 +115,17 @@ public final class StateEvent {
         }
     }
 
+    /** Returns the event of the lineage whose own lineage has {@code length} events, or this one if that is greater. */
+    StateEvent findInLineage(int length) {
+        StateEvent event = this;
+        while (event.replaced != null && event.lineageLength > length) {
+            event = event.lineageJump != null && event.lineageJump.lineageLength >= length
+                    ? event.lineageJump
+                    : event.replaced;
+        }
+        return event;
+    }
+
     static int getLineageLength(@Nullable StateEvent event) {
         return event == null ? 0 : event.lineageLength;
     }

@@ -17,7 +17,7 @@ final class StateResolver {
         this.table = table;
         this.merger = merger;
         conflicts = new ConflictedSet(graph, work);
-        causalReplay = new CausalReplay(graph, conflicts, causalOrder);
+        causalReplay = new CausalReplay(graph, conflicts, causalOrder, work);
         legacyReplay = new LegacyReplay(graph, conflicts);
     }
 
