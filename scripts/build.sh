@@ -45,7 +45,7 @@ assemble_release() {
   for jar in "$release"/lib/{rocksdbjni,zstd-jni,AmazonCorretto,netty-transport-native-epoll,bcprov}*.jar; do
     repack_jar "$jar" "$release/native"
   done
-  cp packaging/jvm.options scripts/find-jdk.sh "$release"
+  cp packaging/{jvm.options,sha256.options,sha256-directives.json} scripts/find-jdk.sh "$release"
   cp scripts/launch.sh "$release/weft"
 }
 

@@ -17,6 +17,13 @@ cache_file=$WEFT_RELEASE/weft.aot
 # The JVM accepts the cache of a moved release only if the lab's jars leave the common prefix of the class path unchanged.
 lab_classpath="$server_classpath:$WEFT_RELEASE/lib/lab/*"
 read -ra extra_options <<<"${WEFT_JVM_OPTIONS-}"
+server_options=("@$WEFT_RELEASE/jvm.options")
+if [[ ${1-} =~ ^(server|prepare)$ || -n ${WEFT_LAB_MAIN-} ]]; then
+  server_options+=("@$WEFT_RELEASE/sha256.options" "-XX:CompilerDirectivesFile=$WEFT_RELEASE/sha256-directives.json")
+elif [[ ${1-} =~ ^(verify|backup|restore)$ ]]; then
+  # These hash every event too. Directives would add a line of the JVM to their output.
+  server_options+=(-XX:TieredStopAtLevel=4)
+fi
 options=(
   --enable-native-access=ALL-UNNAMED
   "-Djava.library.path=$WEFT_RELEASE/native"
@@ -39,7 +46,7 @@ case ${1-} in
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
     training_directory=$(mktemp -d)
     trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT
-    if ! timeout --verbose 1800 "$JAVA_HOME/bin/java" "@$WEFT_RELEASE/jvm.options" "${options[@]}" \
+    if ! timeout --verbose 1800 "$JAVA_HOME/bin/java" "${server_options[@]}" "${options[@]}" \
       "-XX:AOTCacheOutput=$cache_file.new" -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun \
       "$training_directory" >"$training_directory/log" 2>&1; then
       grep -v '\[aot' "$training_directory/log" | tail -n 30 >&2
@@ -62,4 +69,4 @@ elif [[ -n ${WEFT_LAB_MAIN-} ]]; then
 else
   options+=(-cp "$server_classpath" org.dunmore.weft.server.cli.Main)
 fi
-exec "$JAVA_HOME/bin/java" "@$WEFT_RELEASE/jvm.options" "${options[@]}" "$@"
+exec "$JAVA_HOME/bin/java" "${server_options[@]}" "${options[@]}" "$@"

@@ -16,6 +16,7 @@ public final class EventCodec {
     private static final byte[] DEFAULT_TYPE = EventTypes.MESSAGE.getBytes(UTF_8);
     private static final String PREVIOUS_RULE = "previous must be absent exactly at sequence 1";
 
+    private final Sha256 sha256 = new Sha256();
     private final IdSorter sorter = new IdSorter();
     private final ByteWriter scratch = new ByteWriter(1024);
     private final byte[] contentHash = new byte[Sha256.BYTES];
@@ -133,7 +134,9 @@ public final class EventCodec {
     }
 
     private EventId hashScratch() {
-        return new EventId(Sha256.hash(scratch.getBuffer(), 0, scratch.size()));
+        byte[] digest = new byte[Sha256.BYTES];
+        sha256.hashInto(digest, scratch.getBuffer(), 0, scratch.size());
+        return new EventId(digest);
     }
 
     private void writeEvent(
@@ -175,7 +178,7 @@ public final class EventCodec {
 
         scratch.clear();
         body.writeContent(scratch);
-        Sha256.hashInto(contentHash, scratch.getBuffer(), 0, scratch.size());
+        sha256.hashInto(contentHash, scratch.getBuffer(), 0, scratch.size());
         Erasure erasure = body.erasure();
         if (erasure != null) {
             requireRule(Arrays.equals(computeRemnant(body), scratch.toByteArray()), "erased content is not a remnant");

@@ -5,16 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.Security;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class Sha256Test {
     @Test
-    void equalsJdkDigestForEveryLengthAndOffset() throws NoSuchAlgorithmException {
+    void equalsNativeDigestForEveryLengthAndOffset() throws NoSuchAlgorithmException {
         byte[] bytes = new byte[70_000];
         new SplittableRandom(1).nextBytes(bytes);
-        MessageDigest reference = MessageDigest.getInstance("SHA-256", Security.getProvider("SUN"));
+        MessageDigest reference = MessageDigest.getInstance("SHA-256", Ed25519.PROVIDER);
         for (int length = 0; length < bytes.length - 8; length += 1 + length / 200) {
             reference.update(bytes, length % 8, length);
             assertThat(Sha256.hash(bytes, length % 8, length)).isEqualTo(reference.digest());
@@ -23,6 +22,6 @@ class Sha256Test {
 
     @Test
     void refusesRangeOutsideArray() {
-        assertThatThrownBy(() -> Sha256.hash(new byte[8], 4, 5)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> Sha256.hash(new byte[8], 4, 5)).isInstanceOf(IllegalArgumentException.class);
     }
 }
