@@ -13,6 +13,7 @@ public enum Table {
     DATA_LOSS(0x03),
     ARCHIVED_TAGS(0x04),
     RECOVERED_TAGS(0x05),
+    VALUE_FILES(0x0D),
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),
@@ -102,6 +103,10 @@ public enum Table {
     /** Returns {@code parts[index]} of a key from {@link #createKey}. */
     public static int getKeyPart(byte[] key, int index) {
         return ByteReader.getInt(key, 1 + index * Integer.BYTES);
+    }
+
+    public boolean containsKey(byte[] key) {
+        return key[0] == (byte) prefix;
     }
 
     /** Returns a writer that holds this table's prefix, for the caller to append the rest of the key. */

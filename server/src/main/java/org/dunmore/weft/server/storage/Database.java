@@ -5,7 +5,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -37,7 +39,7 @@ public final class Database implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
     private static final int MIN_FORMAT_VERSION = 3;
@@ -48,7 +50,8 @@ public final class Database implements AutoCloseable {
     /** To avoid page faults a batch's memory is reused, unless it has grown beyond this. */
     private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
 
-    private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]+\\.(log|sst|blob)");
+    private static final Pattern DATA_FILE_NAME =
+            Pattern.compile("[0-9]+\\.(log|sst|blob|" + ValueLog.FILE_EXTENSION + ")");
 
     static {
         RocksDB.loadLibrary();
@@ -57,11 +60,13 @@ public final class Database implements AutoCloseable {
     private final Path directory;
     private final EngineOptions options;
     private final RocksDB rocks;
+    private final ValueLog valueLog;
     private final ReentrantLock purgeLock = new ReentrantLock();
     private final CompactionDeferral compactionDeferral = new CompactionDeferral(System.nanoTime());
     private @Nullable WriteBatch reusedBatch;
     private @Nullable CommitMarker marker;
     private boolean copied;
+    private volatile boolean closing;
     private long lastCheckpointNumber;
 
     /**
@@ -76,6 +81,7 @@ public final class Database implements AutoCloseable {
     private Database(Path directory, Mode mode) {
         boolean readOnly = mode == Mode.VERIFY;
         this.directory = directory;
+        valueLog = new ValueLog(directory);
         CommitMarker.Content confirmed;
         List<Path> logFiles;
         boolean logDamaged;
@@ -101,6 +107,7 @@ public final class Database implements AutoCloseable {
         }
         try {
             int version = readFormatVersion();
+            openValueLog(readOnly);
             String damage = describeLogDamage(confirmed, logDamaged && version > 0);
             if (mode == Mode.SERVE) {
                 prepareForWrites(version, confirmed, damage);
@@ -181,6 +188,7 @@ public final class Database implements AutoCloseable {
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
             deleteAbandonedCheckpoints();
             checkpoint.createCheckpoint(target.toString());
+            valueLog.linkFiles(target);
             return target;
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot create " + target, e);
@@ -203,12 +211,16 @@ public final class Database implements AutoCloseable {
             // Only a serving database has a marker, and needs a reserve for new messages.
             long requiredBytes = (marker == null ? 0 : GroupCommitter.RESUME_BYTES)
                     + rocks.getLongProperty("rocksdb.live-sst-files-size")
-                    + rocks.getLongProperty("rocksdb.live-blob-file-size");
+                    + rocks.getLongProperty("rocksdb.live-blob-file-size")
+                    + valueLog.getTotalBytes();
             if (getFreeBytes() < requiredBytes) {
                 throw new IOException("the rewrite needs " + (requiredBytes >> 20) + " MiB of free space");
             }
+            int endFileNumber = moveValues();
             synchronized (this) {
+                writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
                 rocks.flush(flush);
+                valueLog.deleteFilesBelow(endFileNumber);
                 deleteAbandonedCheckpoints();
             }
             setBlobAgeCutoff(1);
@@ -226,13 +238,21 @@ public final class Database implements AutoCloseable {
 
     byte @Nullable [] get(byte[] key) {
         try {
-            return rocks.get(key);
+            return resolveValue(key, rocks.get(key));
         } catch (RocksDBException e) {
             throw new StorageException("cannot read " + directory, e);
         }
     }
 
     void scan(byte[] startKey, byte[] endKey, boolean ascending, KeyValueStore.Visitor visitor) {
+        scanStoredValues(startKey, endKey, ascending, (key, stored) -> {
+            byte[] value = resolveValue(key, stored);
+            return value == null || visitor.visit(key, value);
+        });
+    }
+
+    /** Like {@link #scan}, but passes each {@link ValueReference} in its encoded form. */
+    void scanStoredValues(byte[] startKey, byte[] endKey, boolean ascending, KeyValueStore.Visitor visitor) {
         try (Slice lowerBound = new Slice(startKey);
                 Slice upperBound = new Slice(endKey);
                 ReadOptions range =
@@ -267,7 +287,7 @@ public final class Database implements AutoCloseable {
         WriteBatch batch = reusedBatch == null ? new WriteBatch() : reusedBatch;
         reusedBatch = batch;
         try (WriteOptions writeOptions = new WriteOptions().setSync(sync)) {
-            for (Write write : writes) {
+            for (Write write : valueLog.extractValues(writes)) {
                 byte[] value = write.value();
                 if (value == null) {
                     batch.delete(write.key());
@@ -307,6 +327,7 @@ public final class Database implements AutoCloseable {
     @Override
     public void close() {
         if (!purgeLock.tryLock()) {
+            closing = true;
             rocks.cancelAllBackgroundWork(false);
             purgeLock.lock();
         }
@@ -318,7 +339,8 @@ public final class Database implements AutoCloseable {
     }
 
     private synchronized void closeFiles() {
-        try (var _ = marker) {
+        try (valueLog;
+                var _ = marker) {
             marker = null;
             rocks.close();
             closeBatch();
@@ -326,6 +348,50 @@ public final class Database implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("cannot sync {}: {}", directory.resolve(CommitMarker.FILE_NAME), e.getMessage());
         }
+    }
+
+    private void openValueLog(boolean readOnly) {
+        Map<Integer, Integer> lengthsByNumber = new HashMap<>();
+        new OverlayStore(this).scanPrefix(Table.VALUE_FILES.createKey(), (key, value) -> {
+            lengthsByNumber.put(Table.getKeyPart(key, 0), ByteReader.getInt(value, 0));
+            return true;
+        });
+        try {
+            valueLog.openFiles(lengthsByNumber);
+            if (!readOnly) {
+                valueLog.deleteUnrecordedFiles();
+            }
+        } catch (IOException e) {
+            throw new StorageException("cannot open data_directory " + directory, e);
+        }
+    }
+
+    private byte @Nullable [] resolveValue(byte[] key, byte @Nullable [] stored) {
+        ValueReference reference = ValueReference.decode(key, stored);
+        if (reference == null) {
+            return stored;
+        }
+        try {
+            byte[] value = valueLog.readValue(reference);
+            return value != null ? value : get(key);
+        } catch (IOException e) {
+            throw new StorageException("cannot read " + directory, e);
+        }
+    }
+
+    /** Returns a number below which no file of the value log holds a current value. */
+    private int moveValues() throws IOException {
+        int endFileNumber;
+        synchronized (this) {
+            endFileNumber = valueLog.startFile();
+        }
+        ValueMover mover = new ValueMover(this, endFileNumber);
+        while (mover.runStep()) {
+            if (closing) {
+                throw new IOException("the database is closed");
+            }
+        }
+        return endFileNumber;
     }
 
     private void setBlobAgeCutoff(double cutoff) throws RocksDBException {

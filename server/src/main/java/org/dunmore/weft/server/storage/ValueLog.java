@@ -1,0 +1,215 @@
+package org.dunmore.weft.server.storage;
+
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.storage.Database.Write;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Append-only files for the rows, texts and packs of large batches. RocksDB would write each twice, and compute its
+ * checksum in software each time. It holds a {@link ValueReference} in place of the value, and the length of each file in
+ * {@link Table#VALUE_FILES}. A value is durable before its reference is written. See journal/import-redesign.md.
+ *
+ * <p>Any thread may call {@link #readValue} and {@link #getTotalBytes}. The caller serializes all other calls.
+ */
+final class ValueLog implements AutoCloseable {
+    static final String FILE_EXTENSION = "values";
+
+    /** For a batch with fewer bytes of eligible values, a second sync would cost more than it saves. */
+    static final int MIN_BATCH_BYTES = 128 << 10;
+
+    private static final int MIN_VALUE_BYTES = 4096;
+    private static final int TARGET_FILE_BYTES = 64 << 20;
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    private final Path directory;
+    private final NavigableMap<Integer, RandomAccessFile> filesByNumber = new ConcurrentSkipListMap<>();
+
+    /** The file that takes the next value. It does not exist while its length is 0. */
+    private int activeNumber = 1;
+
+    private int activeLength;
+
+    /** This instance has deleted the files below this number. Guarded by {@link #filesByNumber}, as file offsets are. */
+    private int minNumber;
+
+    ValueLog(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Opens the files of {@link Table#VALUE_FILES}. Fails if one is missing or is shorter than its recorded length. */
+    void openFiles(Map<Integer, Integer> lengthsByNumber) throws IOException {
+        for (Map.Entry<Integer, Integer> entry : lengthsByNumber.entrySet()) {
+            long length = openFile(entry.getKey()).length();
+            if (length < entry.getValue()) {
+                throw new IOException(
+                        getPath(entry.getKey()) + " has " + length + " bytes, expected " + entry.getValue());
+            }
+            activeNumber = Math.max(activeNumber, entry.getKey() + 1);
+        }
+    }
+
+    /** Deletes the files that a crash left without a record in {@link Table#VALUE_FILES}. */
+    void deleteUnrecordedFiles() throws IOException {
+        List<Path> recordedPaths =
+                filesByNumber.keySet().stream().map(this::getPath).toList();
+        for (Path path : DataDirectories.listEntries(directory)) {
+            if (path.toString().endsWith("." + FILE_EXTENSION) && !recordedPaths.contains(path)) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    /** Stores the eligible values of a large batch durably, and returns the batch to write to RocksDB in its place. */
+    List<Write> extractValues(List<Write> writes) throws IOException {
+        long eligibleBytes = 0;
+        for (Write write : writes) {
+            byte[] value = getEligibleValue(write);
+            eligibleBytes += value == null ? 0 : value.length;
+        }
+        if (eligibleBytes < MIN_BATCH_BYTES) {
+            return writes;
+        }
+        if (activeLength >= TARGET_FILE_BYTES) {
+            startFile();
+        }
+        try {
+            return appendValues(writes);
+        } catch (IOException e) {
+            // The length of the active file is now unknown.
+            startFile();
+            throw e;
+        }
+    }
+
+    /** Returns null if {@link #deleteFilesBelow} has deleted the file, so that the key has a newer value. */
+    byte @Nullable [] readValue(ValueReference reference) throws IOException {
+        RandomAccessFile file = filesByNumber.get(reference.fileNumber());
+        byte[] value = new byte[reference.length()];
+        synchronized (filesByNumber) {
+            if (reference.fileNumber() < minNumber) {
+                return null;
+            }
+            if (file == null) {
+                throw new IOException(getPath(reference.fileNumber()) + " is not open");
+            }
+            file.seek(reference.offset());
+            file.readFully(value);
+        }
+        if (ValueReference.computeChecksum(value) != reference.checksum()) {
+            throw new IOException(
+                    "checksum mismatch at offset " + reference.offset() + " of " + getPath(reference.fileNumber()));
+        }
+        return value;
+    }
+
+    /** Directs later values to a new file, and returns its number. */
+    int startFile() {
+        activeLength = 0;
+        return ++activeNumber;
+    }
+
+    /** Returns the writes that remove the files below {@code number} from {@link Table#VALUE_FILES}. */
+    List<Write> createRecordDeletions(int number) {
+        return filesByNumber.headMap(number).keySet().stream()
+                .map(oldNumber -> new Write(Table.VALUE_FILES.createKey(oldNumber), null))
+                .toList();
+    }
+
+    /** No current reference may point into the files below {@code number}. */
+    void deleteFilesBelow(int number) throws IOException {
+        synchronized (filesByNumber) {
+            minNumber = number;
+        }
+        for (Map.Entry<Integer, RandomAccessFile> entry :
+                filesByNumber.headMap(number).entrySet()) {
+            entry.getValue().close();
+            filesByNumber.remove(entry.getKey());
+        }
+        deleteUnrecordedFiles();
+        DurableFiles.syncPath(directory);
+    }
+
+    /** Creates a hard link to each file in {@code target}. */
+    void linkFiles(Path target) throws IOException {
+        for (int number : filesByNumber.keySet()) {
+            Files.createLink(target.resolve(getPath(number).getFileName()), getPath(number));
+        }
+        DurableFiles.syncPath(target);
+    }
+
+    long getTotalBytes() throws IOException {
+        long totalBytes = 0;
+        for (int number : filesByNumber.keySet()) {
+            totalBytes += Files.size(getPath(number));
+        }
+        return totalBytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (RandomAccessFile file : filesByNumber.values()) {
+            file.close();
+        }
+    }
+
+    private List<Write> appendValues(List<Write> writes) throws IOException {
+        List<Write> result = new ArrayList<>(writes.size() + 1);
+        try (FileOutputStream file = new FileOutputStream(getPath(activeNumber).toFile(), true)) {
+            if (activeLength == 0) {
+                openFile(activeNumber);
+                DurableFiles.syncPath(directory);
+            }
+            OutputStream output = new BufferedOutputStream(file, BUFFER_BYTES);
+            for (Write write : writes) {
+                byte[] value = getEligibleValue(write);
+                if (value == null) {
+                    result.add(write);
+                } else {
+                    output.write(value);
+                    result.add(new Write(
+                            write.key(),
+                            ValueReference.fromValue(activeNumber, activeLength, value)
+                                    .encode()));
+                    activeLength += value.length;
+                }
+            }
+            output.flush();
+            file.getFD().sync();
+        }
+        result.add(new Write(
+                Table.VALUE_FILES.createKey(activeNumber),
+                new ByteWriter().writeInt(activeLength).toByteArray()));
+        return result;
+    }
+
+    private static byte @Nullable [] getEligibleValue(Write write) {
+        byte[] value = write.value();
+        return value != null && value.length >= MIN_VALUE_BYTES && ValueReference.isPermittedFor(write.key())
+                ? value
+                : null;
+    }
+
+    private RandomAccessFile openFile(int number) throws IOException {
+        RandomAccessFile file = new RandomAccessFile(getPath(number).toFile(), "r");
+        filesByNumber.put(number, file);
+        return file;
+    }
+
+    private Path getPath(int number) {
+        return directory.resolve(number + "." + FILE_EXTENSION);
+    }
+}
