@@ -55,18 +55,29 @@ public final class ByteWriter {
         return writeByte(value ? 1 : 0);
     }
 
+    /** Writes a big-endian integer without a writer. */
+    public static void putInt(byte[] bytes, int offset, int value) {
+        bytes[offset] = (byte) (value >> 24);
+        bytes[offset + 1] = (byte) (value >> 16);
+        bytes[offset + 2] = (byte) (value >> 8);
+        bytes[offset + 3] = (byte) value;
+    }
+
+    public static void putLong(byte[] bytes, int offset, long value) {
+        putInt(bytes, offset, (int) (value >> 32));
+        putInt(bytes, offset + Integer.BYTES, (int) value);
+    }
+
     public ByteWriter writeInt(int value) {
-        ensureCapacity(Integer.BYTES);
-        buffer[size] = (byte) (value >> 24);
-        buffer[size + 1] = (byte) (value >> 16);
-        buffer[size + 2] = (byte) (value >> 8);
-        buffer[size + 3] = (byte) value;
-        size += Integer.BYTES;
+        int offset = reserveBytes(Integer.BYTES);
+        putInt(buffer, offset, value);
         return this;
     }
 
     public ByteWriter writeLong(long value) {
-        return writeInt((int) (value >> 32)).writeInt((int) value);
+        int offset = reserveBytes(Long.BYTES);
+        putLong(buffer, offset, value);
+        return this;
     }
 
     /** Writes {@code value} as an unsigned LEB128 integer. */

@@ -54,15 +54,20 @@ public final class Compression {
 
     /** Reads a block, and refuses one longer than {@code maxBytes} before it allocates or decompresses. */
     public static byte[] readBlock(ByteReader input, int maxBytes) {
+        long header = readHeader(input, maxBytes);
+        int length = (int) (header / 2);
+        return header % 2 == 0 ? input.readBytes(length) : decompressFrame(input.readSection(), length);
+    }
+
+    private static long readHeader(ByteReader input, int maxBytes) {
         long header = input.readVarlong();
         if (header / 2 > maxBytes) {
             throw new MalformedDataException("block of " + header / 2 + " bytes exceeds the limit of " + maxBytes);
         }
-        int length = (int) (header / 2);
-        if (header % 2 == 0) {
-            return input.readBytes(length);
-        }
-        ByteReader frame = input.readSection();
+        return header;
+    }
+
+    private static byte[] decompressFrame(ByteReader frame, int length) {
         byte[] block = new byte[length];
         try {
             requireSingleFrame(frame);
@@ -77,6 +82,17 @@ public final class Compression {
             throw new MalformedDataException("invalid zstd frame: " + e.getMessage(), e);
         }
         return block;
+    }
+
+    /** Like {@link #readBlock}, but the result shares the buffer of {@code input} if the block is not compressed. */
+    public static ByteReader openBlock(ByteReader input, int maxBytes) {
+        long header = readHeader(input, maxBytes);
+        int length = (int) (header / 2);
+        if (header % 2 == 1) {
+            return new ByteReader(decompressFrame(input.readSection(), length));
+        }
+        int offset = input.skip(length);
+        return new ByteReader(input.getBuffer(), offset, offset + length);
     }
 
     public static void skipBlock(ByteReader input) {

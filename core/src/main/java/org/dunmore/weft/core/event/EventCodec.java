@@ -14,12 +14,13 @@ import org.dunmore.weft.core.crypto.Sha256;
 public final class EventCodec {
     private static final byte[] SIGNATURE_CONTEXT = "weft event v1\0".getBytes(UTF_8);
     private static final byte[] DEFAULT_TYPE = EventTypes.MESSAGE.getBytes(UTF_8);
+    private static final int NO_REFERENCE = -1;
     private static final String PREVIOUS_RULE = "previous must be absent exactly at sequence 1";
 
     private final Sha256 sha256 = new Sha256();
     private final IdSorter sorter = new IdSorter();
     private final ByteWriter scratch = new ByteWriter(1024);
-    private final byte[] contentHash = new byte[Sha256.BYTES];
+    private final byte[] digest = new byte[Sha256.BYTES];
     private long parsedByteCount;
 
     /** Returns the bytes that an origin signs for the event {@code id}. */
@@ -62,22 +63,24 @@ public final class EventCodec {
     }
 
     /**
-     * Like {@link #createEvent}, but returns only the ID.
+     * Like {@link #createEvent}, but only stores the ID in {@code ids} at {@code targetIndex}.
      *
      * @param references the indexes in {@code ids} of all cited events; if {@code sequence} is above 1, the first is
      *     {@code previous}
      */
-    public EventId computeId(
+    public void computeId(
             int format,
             EventId roomReference,
             ServerKey origin,
             int sequence,
-            EventId[] ids,
+            IdTable ids,
+            int targetIndex,
             int[] references,
             long timestamp,
             PackedBody body) {
         writeFields(format, roomReference, origin, sequence, ids, references, timestamp, body);
-        return hashScratch();
+        sha256.hashInto(digest, scratch.getBuffer(), 0, scratch.size());
+        ids.setBytes(targetIndex, digest);
     }
 
     public byte[] encode(Event event) {
@@ -134,9 +137,7 @@ public final class EventCodec {
     }
 
     private EventId hashScratch() {
-        byte[] digest = new byte[Sha256.BYTES];
-        sha256.hashInto(digest, scratch.getBuffer(), 0, scratch.size());
-        return new EventId(digest);
+        return new EventId(Sha256.hash(scratch.getBuffer(), 0, scratch.size()));
     }
 
     private void writeEvent(
@@ -149,9 +150,9 @@ public final class EventCodec {
             long timestamp,
             EventBody body) {
         requireRule(sequence != 1 || previous.equals(EventId.ZERO), PREVIOUS_RULE);
-        EventId[] ids = Arrays.copyOf(parents, parents.length + 1);
-        ids[parents.length] = previous;
-        int[] references = new int[sequence > 1 ? ids.length : parents.length];
+        IdTable ids = new IdTable(Arrays.asList(parents), parents.length + 1);
+        ids.setId(parents.length, previous);
+        int[] references = new int[sequence > 1 ? ids.size() : parents.length];
         Arrays.setAll(references, index -> references.length - 1 - index);
         writeFields(format, roomReference, origin, sequence, ids, references, timestamp, PackedBody.fromBody(body));
     }
@@ -162,23 +163,23 @@ public final class EventCodec {
             EventId roomReference,
             ServerKey origin,
             int sequence,
-            EventId[] ids,
+            IdTable ids,
             int[] references,
             long timestamp,
             PackedBody body) {
         int firstParent = sequence > 1 ? 1 : 0;
-        EventId previous = sequence > 1 ? ids[references[0]] : EventId.ZERO;
+        int previous = sequence > 1 ? references[0] : NO_REFERENCE;
         boolean root = roomReference.equals(EventId.ZERO);
         requireRule(references.length - firstParent <= Event.MAX_PARENTS, "event has more than 64 parents");
         requireRule(sequence >= 1, "sequence is below 1");
-        requireRule(sequence == 1 || !previous.equals(EventId.ZERO), PREVIOUS_RULE);
+        requireRule(sequence == 1 || !ids.isZero(previous), PREVIOUS_RULE);
         requireRule(root == (references.length == 0), "room ID must be absent exactly in an event without parents");
         validateBody(root, body);
         requireRule(timestamp >= 0 && timestamp <= Event.MAX_TIMESTAMP, "timestamp is outside 0 to 2^53 - 1");
 
         scratch.clear();
         body.writeContent(scratch);
-        sha256.hashInto(contentHash, scratch.getBuffer(), 0, scratch.size());
+        sha256.hashInto(digest, scratch.getBuffer(), 0, scratch.size());
         Erasure erasure = body.erasure();
         if (erasure != null) {
             requireRule(Arrays.equals(computeRemnant(body), scratch.toByteArray()), "erased content is not a remnant");
@@ -189,7 +190,12 @@ public final class EventCodec {
         roomReference.write(scratch);
         origin.write(scratch);
         scratch.writeVarint(sequence);
-        previous.write(scratch);
+        if (previous == NO_REFERENCE) {
+            EventId.ZERO.write(scratch);
+        } else {
+            int offset = scratch.reserveBytes(EventId.BYTES);
+            ids.copyId(previous, scratch.getBuffer(), offset);
+        }
         writeParents(
                 ids, sorter.sortReferences(ids, references, firstParent), references.length - firstParent, previous);
         writeIdentifier(body.sender().encoded());
@@ -203,7 +209,7 @@ public final class EventCodec {
         if ((stateKey != null || !body.hasDefaultType()) && coversRemnant(format, body.type(), stateKey != null)) {
             scratch.writeSizedBytes(computeRemnant(body));
         }
-        scratch.writeBytes(erasure == null ? contentHash : erasure.contentHash());
+        scratch.writeBytes(erasure == null ? digest : erasure.contentHash());
     }
 
     private static boolean coversRemnant(int format, String type, boolean isState) {
@@ -216,20 +222,25 @@ public final class EventCodec {
                 body.type(), body.isState(), body.toBody().content());
     }
 
-    private void writeParents(EventId[] ids, int[] sortedReferences, int count, EventId previous) {
+    private void writeParents(IdTable ids, int[] sortedReferences, int count, int previous) {
         int offset = scratch.writeVarint(count).reserveBytes(count * EventId.BYTES);
         byte[] buffer = scratch.getBuffer();
-        long previousWord = previous.getLeadingWord();
-        EventId lastParent = EventId.ZERO;
+        byte[] idBytes = ids.bytes;
+        long[] leadingWords = ids.leadingWords;
+        long previousWord = previous == NO_REFERENCE ? 0 : leadingWords[previous];
+        long lastWord = 0;
         for (int index = 0; index < count; index++) {
-            EventId parent = ids[sortedReferences[index]];
-            if (parent.getLeadingWord() == lastParent.getLeadingWord() || parent.getLeadingWord() == previousWord) {
+            int parent = sortedReferences[index];
+            long word = leadingWords[parent];
+            if (word == lastWord || word == previousWord) {
                 requireRule(
-                        !parent.equals(lastParent) && !parent.equals(previous),
+                        !ids.isZero(parent)
+                                && (index == 0 || ids.compareIds(parent, sortedReferences[index - 1]) != 0)
+                                && (previous == NO_REFERENCE || ids.compareIds(parent, previous) != 0),
                         "event cites a parent twice or cites zero");
             }
-            parent.copyTo(buffer, offset + index * EventId.BYTES);
-            lastParent = parent;
+            System.arraycopy(idBytes, parent * EventId.BYTES, buffer, offset + index * EventId.BYTES, EventId.BYTES);
+            lastWord = word;
         }
     }
 

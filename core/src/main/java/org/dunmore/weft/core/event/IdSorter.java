@@ -22,11 +22,12 @@ final class IdSorter {
      * Returns the at most {@link Event#MAX_PARENTS} {@code references} from {@code startIndex} on, in the order of the
      * {@code ids} that they index. They are at the start of a buffer that the next call overwrites.
      */
-    int[] sortReferences(EventId[] ids, int[] references, int startIndex) {
+    int[] sortReferences(IdTable ids, int[] references, int startIndex) {
         int count = references.length - startIndex;
+        long[] leadingWords = ids.leadingWords;
         int[] keys = count < MIN_DISTRIBUTED_COUNT ? sortedKeys : unsortedKeys;
         for (int index = 0; index < count; index++) {
-            keys[index] = ((int) (ids[references[startIndex + index]].getLeadingWord() >>> 33) & ~INDEX_MASK) | index;
+            keys[index] = ((int) (leadingWords[references[startIndex + index]] >>> 33) & ~INDEX_MASK) | index;
         }
         if (count >= MIN_DISTRIBUTED_COUNT) {
             distributeKeys(count);
@@ -40,8 +41,7 @@ final class IdSorter {
             int slot = index;
             while (slot > 0
                     && keys[slot - 1] >= prefix
-                    && (keys[slot - 1] > (prefix | INDEX_MASK)
-                            || ids[sorted[slot - 1]].compareTo(ids[reference]) > 0)) {
+                    && (keys[slot - 1] > (prefix | INDEX_MASK) || ids.compareIds(sorted[slot - 1], reference) > 0)) {
                 keys[slot] = keys[slot - 1];
                 sorted[slot] = sorted[slot - 1];
                 slot--;

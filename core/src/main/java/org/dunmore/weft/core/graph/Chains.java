@@ -127,10 +127,12 @@ public final class Chains {
         int[] parentPositions = event.getParentPositions();
         Origin origin = origins.get(event.getOriginIndex());
         Branch branch = findBranch(origin, event.getSequence(), parentPositions, event.getPosition(), log);
-        extendBranch(branch, event.getId(), event.getSequence(), parentPositions, event.getPosition());
+        extendBranch(branch, event.getSequence(), parentPositions, event.getPosition());
+        publishHead(branch, event.getId());
     }
 
-    void extendBranch(Branch branch, EventId id, int sequence, int[] parentPositions, int position) {
+    /** Call {@link #publishHead} next, unless {@code branch} is extended again before the tips are read or stored. */
+    void extendBranch(Branch branch, int sequence, int[] parentPositions, int position) {
         for (int parentPosition : parentPositions) {
             Branch cited =
                     tipCounts[parentPosition & TIP_FILTER_MASK] == 0 ? null : tipsByPosition.remove(parentPosition);
@@ -141,9 +143,14 @@ public final class Chains {
                 modifiedBranches.set(cited.index);
             }
         }
-        branch.headId = id;
         branch.headSequence = sequence;
         branch.headPosition = position;
+        branch.origin.latestBranch = branch;
+    }
+
+    /** Makes the event that just extended {@code branch} a tip. */
+    void publishHead(Branch branch, EventId id) {
+        branch.headId = id;
         branch.citingIndex = Branch.NONE;
         modifiedBranches.set(branch.index);
         recordHead(branch);

@@ -80,6 +80,7 @@ final class EventLog {
             }
             segment = loadSegment(position - rowIndex);
         }
+        segment.shared = true;
         return new StoredEvent(this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], position);
     }
 
@@ -98,12 +99,12 @@ final class EventLog {
         }
     }
 
-    void appendRow(NewRow row, int[] parentPositions, Branch branch, boolean cutPoint, boolean flat) {
+    void appendRow(NewRow row, int[] parentPositions, Branch branch, boolean cutPoint) {
         PackedBody body = row.entry().packedBody();
         if (body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES) {
             texts.storeLongText(length, body);
         }
-        tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint, flat));
+        tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint));
         if (row.entry().signature() != null) {
             retainRow(length - 1);
             if (row.entry().sequence() > 1 && length - parentPositions[0] < Segment.ROW_COUNT) {
@@ -112,7 +113,7 @@ final class EventLog {
             }
         }
         if (tail.rowCount == Segment.ROW_COUNT) {
-            sealTail(row.blockPosition() == NewRow.NO_BLOCK ? COMPRESSION : NO_COMPRESSION, cutPoint);
+            sealTail(row.blockPosition() != NewRow.NO_BLOCK, cutPoint);
         } else if (cutPoint) {
             flushTail();
         }
@@ -132,7 +133,9 @@ final class EventLog {
             Segment cached = caches.segments().findSegment(roomNumber, startPosition);
             Segment segment = cached != null ? cached : loadSegment(startPosition);
             caches.segments().removeSegment(roomNumber, startPosition);
-            storeSegment(startPosition, segment.copyWithRow(rowIndex, row), COMPRESSION);
+            Segment erased = segment.copyWithRow(rowIndex, row);
+            storeSegment(startPosition, erased, COMPRESSION);
+            caches.segments().addSealed(roomNumber, startPosition, erased);
         }
     }
 
@@ -151,12 +154,14 @@ final class EventLog {
         flushTail();
     }
 
-    private void storeSegment(int startPosition, Segment segment, Compression compression) {
+    /** Returns the stored value. */
+    private byte[] storeSegment(int startPosition, Segment segment, Compression compression) {
         ByteWriter value = caches.blockBuffer();
         value.clear();
         compression.writeBlock(segment.data.getBuffer(), 0, segment.data.size(), value);
-        store.put(Table.SEGMENTS.createKey(roomNumber, startPosition), value.toByteArray());
-        caches.segments().addSealed(roomNumber, startPosition, segment);
+        byte[] stored = value.toByteArray();
+        store.put(Table.SEGMENTS.createKey(roomNumber, startPosition), stored);
+        return stored;
     }
 
     private void flushTail() {
@@ -168,16 +173,24 @@ final class EventLog {
         flushedTailBytes = tail.data.size();
     }
 
-    private void sealTail(Compression compression, boolean endOfAppend) {
-        storeSegment(length - Segment.ROW_COUNT, tail, compression);
-        tail = new Segment(endOfAppend ? INITIAL_TAIL_BYTES : tail.data.size() + tail.data.size() / 8);
+    private void sealTail(boolean textsInBlock, boolean endOfAppend) {
+        int startPosition = length - Segment.ROW_COUNT;
+        byte[] stored = storeSegment(startPosition, tail, textsInBlock ? NO_COMPRESSION : COMPRESSION);
+        if (textsInBlock && !tail.shared && !endOfAppend) {
+            // The cache and the pending write share one array, and the tail's buffer stays in the processor's cache.
+            caches.segments().addSealed(roomNumber, startPosition, Segment.decode(stored));
+            tail.clear();
+        } else {
+            caches.segments().addSealed(roomNumber, startPosition, tail);
+            tail = new Segment(endOfAppend ? INITIAL_TAIL_BYTES : tail.data.size() + tail.data.size() / 8);
+        }
         flushedLength = length;
         flushedTailBytes = 0;
     }
 
     private Segment loadSegment(int startPosition) {
         byte[] value = requireNonNull(store.get(Table.SEGMENTS.createKey(roomNumber, startPosition)));
-        Segment segment = new Segment(Compression.readBlock(new ByteReader(value), Integer.MAX_VALUE));
+        Segment segment = Segment.decode(value);
         caches.segments().addLoaded(roomNumber, startPosition, segment);
         return segment;
     }

@@ -9,6 +9,7 @@ import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.IdTable;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PackEvents.Author;
 import org.dunmore.weft.core.graph.PackEvents.PackOrigin;
@@ -30,12 +31,13 @@ public final class HashedPack {
     final int weight;
 
     // Indexed by reference.
-    final EventId[] ids;
+    final IdTable ids;
     final boolean[] cited;
 
     // Indexed by entry. A chain's first event has the previous reference -1.
     final Author[] authors;
     final int[] previousReferences;
+    final boolean[] flat;
 
     final Map<ServerKey, PackOrigin> origins = new HashMap<>();
 
@@ -52,6 +54,11 @@ public final class HashedPack {
 
     private long cost;
 
+    /** Selects the signed entries to verify before the duplicates are known. */
+    interface EntryFilter {
+        boolean isWorthVerifying(Pack.Entry entry);
+    }
+
     /** Creates an instance that shares no mutable state, and has no IDs before {@link #hashAndVerify}. */
     public HashedPack(RoomId roomId, Pack pack) {
         this(roomId, pack, new EventCodec());
@@ -63,9 +70,10 @@ public final class HashedPack {
         createEventId = roomId.createEventId();
         entries = pack.entries().toArray(new Pack.Entry[0]);
         externalCount = pack.externalIds().size();
-        ids = pack.externalIds().toArray(new EventId[externalCount + entries.length]);
-        cited = new boolean[ids.length];
+        ids = new IdTable(pack.externalIds(), externalCount + entries.length);
+        cited = new boolean[ids.size()];
         authors = new Author[entries.length];
+        flat = new boolean[entries.length];
         previousReferences = new int[entries.length];
         int totalWeight = 0;
         for (int index = 0; index < entries.length; index++) {
@@ -85,7 +93,7 @@ public final class HashedPack {
      */
     public void hashAndVerify() {
         hashEvents(Integer.MAX_VALUE);
-        verifyEarlySignatures();
+        verifySignatures(MAX_EARLY_SIGNATURES, _ -> true);
     }
 
     /** Returns the work since the last call, in units of about a microsecond. */
@@ -95,7 +103,14 @@ public final class HashedPack {
         return takenCost;
     }
 
-    /** See {@link PackImport#hashEvents}. */
+    /** See {@link PackImport#hashSlice}. Verifies signatures as long as their entries pass {@code filter}. */
+    boolean runSlice(int costBudget, EntryFilter filter) {
+        long endCost = cost + costBudget;
+        return hashEvents(costBudget / EVENT_COST)
+                && verifySignatures((int) Math.max(1, (endCost - cost) / SIGNATURE_COST), filter);
+    }
+
+    /** Computes the IDs of up to {@code maxCount} more events, and returns whether all are done. */
     boolean hashEvents(int maxCount) {
         int count = Math.min(maxCount, entries.length - hashedCount);
         cost += (long) EVENT_COST * count;
@@ -113,18 +128,27 @@ public final class HashedPack {
             return true;
         }
         cost += SIGNATURE_COST;
-        byte[] signedBytes = EventCodec.getSignedBytes(ids[externalCount + index]);
+        byte[] signedBytes = EventCodec.getSignedBytes(ids.getId(externalCount + index));
         return Ed25519.verifySignature(
                 entries[index].origin(), signedBytes, requireNonNull(entries[index].signature()));
     }
 
-    private void verifyEarlySignatures() {
+    /**
+     * Verifies up to {@code maxCount} more signatures of the hashed pack, and returns false if that limit ended it. It also
+     * ends at an invalid signature, and at a signed entry that fails {@code filter}.
+     */
+    boolean verifySignatures(int maxCount, EntryFilter filter) {
         for (int signatureCount = 0; verifiedCount < entries.length; verifiedCount++) {
-            if (entries[verifiedCount].signature() != null
-                    && (signatureCount++ == MAX_EARLY_SIGNATURES || !hasValidSignature(verifiedCount))) {
-                return;
+            if (entries[verifiedCount].signature() != null) {
+                if (signatureCount++ == maxCount) {
+                    return false;
+                }
+                if (!filter.isWorthVerifying(entries[verifiedCount]) || !hasValidSignature(verifiedCount)) {
+                    break;
+                }
             }
         }
+        return true;
     }
 
     private void hashEntry(int index) {
@@ -138,19 +162,20 @@ public final class HashedPack {
         authors[index] = author;
         mayRepeatEvents |= entry.sequence() <= author.origin.lastSequence;
         author.origin.lastSequence = entry.sequence();
-        EventId id = codec.computeId(
+        codec.computeId(
                 entry.format(),
                 references.length == 0 ? EventId.ZERO : createEventId,
                 entry.origin(),
                 entry.sequence(),
                 ids,
+                externalCount + index,
                 references,
                 entry.timestamp(),
                 entry.packedBody());
-        if (references.length == 0 && !id.equals(createEventId)) {
+        if (references.length == 0 && !ids.getId(externalCount + index).equals(createEventId)) {
             throw new MalformedDataException("create event belongs to another room");
         }
-        ids[externalCount + index] = id;
+        flat[index] = FlatContent.isFlat(entry.packedBody());
     }
 
     private Author internAuthor(ServerKey key, String sender) {

@@ -1,7 +1,8 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
@@ -11,17 +12,18 @@ import org.dunmore.weft.core.store.Table;
 /**
  * Finds a position by event ID. An entry is 32 bits of the ID and the position, and the log confirms each match.
  *
- * <p>The newest entries are in hash tables. Each full generation is stored as 64 values, by the ID's first bits, in a
- * ring of 16 generations. Each turn of the ring is stored again as 1,024 values. So indexing costs 1/64 of a write for
- * each event, and a look-up among 4,000,000 events reads at most 46 values of a kilobyte.
+ * <p>The newest entries are in hash tables. Each full generation is stored as one value in each of 64 buckets, by the
+ * ID's first bits. After each generation two buckets, in turn, are emptied into 16 permanent buckets each. So no append
+ * pays for more than a generation, and a look-up among 4,000,000 events reads at most 47 values of 1 or 2 KiB.
  */
 final class IdIndex {
     static final int GENERATION_SIZE = 8192;
-    static final int RING_SIZE = 16 * GENERATION_SIZE;
+
     private static final int BUCKET_BITS = 6;
     private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
     private static final int SPLIT_BITS = 4;
-    private static final int INITIAL_VALUE_BYTES = 1280;
+    private static final int SPLITS_PER_GENERATION = 2;
+    private static final int INITIAL_PART_BYTES = 2560;
     private static final int ENTRY_BYTES = 8;
     private static final int OFFSET_BITS = 14;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
@@ -30,11 +32,15 @@ final class IdIndex {
     private final int roomNumber;
     private final EventLog log;
 
-    /** Full generations in the slots that they had. An entry is 18 bits of the ID, then 1 + the offset. */
+    /** The former values of {@link #currentTable}, by the start of their generation. */
     private final SizedCache<int[]> fullTables;
 
-    // Open addressing. An entry is 38 bits of the ID, then 1 + the offset in the generation; 0 is a free slot.
-    private long[] currentTable = new long[16];
+    /** Open addressing. An entry is 18 bits of the ID, then 1 + the offset in the generation; 0 is a free slot. */
+    private int[] currentTable = new int[16];
+
+    /** By offset in the generation: the result of {@link #getPrefix}. Half as long as {@link #currentTable}. */
+    private long[] prefixes = new long[8];
+
     private int generationStart;
 
     IdIndex(KeyValueStore store, int roomNumber, EventLog log, SizedCache<int[]> fullTables, int generationStart) {
@@ -45,16 +51,19 @@ final class IdIndex {
         this.generationStart = generationStart;
     }
 
-    /** Adds the event at {@code position}, which must follow the last one added. */
-    void addEvent(EventId id, int position) {
-        int entryCount = position - generationStart + 1;
-        if (entryCount * 4 > currentTable.length * 3) {
-            long[] oldTable = currentTable;
-            currentTable = new long[oldTable.length * 2];
-            Arrays.stream(oldTable).filter(entry -> entry != 0).forEach(this::insertEntry);
+    /** Adds the event at {@code position}, which must follow the last one added, by {@link EventId#getLeadingWord()}. */
+    void addEvent(long leadingWord, int position) {
+        int offset = position - generationStart;
+        if (offset == prefixes.length) {
+            prefixes = Arrays.copyOf(prefixes, 2 * offset);
+            currentTable = new int[2 * prefixes.length];
+            for (int oldOffset = 0; oldOffset < offset; oldOffset++) {
+                insertEntry(oldOffset);
+            }
         }
-        insertEntry(getPrefix(id) << 24 | entryCount);
-        if (entryCount == GENERATION_SIZE) {
+        prefixes[offset] = getPrefix(leadingWord);
+        insertEntry(offset);
+        if (offset + 1 == GENERATION_SIZE) {
             storeGeneration();
         }
     }
@@ -72,13 +81,13 @@ final class IdIndex {
     }
 
     private int findRecentPosition(EventId id, boolean exact) {
-        int position = probeCurrentTable(id, exact);
+        int position = probeTable(currentTable, generationStart, id, exact);
         for (int start = generationStart - GENERATION_SIZE; position < 0 && start >= 0; start -= GENERATION_SIZE) {
             int[] table = fullTables.peek(roomNumber, start);
             if (table == null) {
                 break;
             }
-            position = probeFullTable(table, start, id, exact);
+            position = probeTable(table, start, id, exact);
         }
         return position;
     }
@@ -93,15 +102,18 @@ final class IdIndex {
         while (recentStart > 0 && fullTables.peek(roomNumber, recentStart - GENERATION_SIZE) != null) {
             recentStart -= GENERATION_SIZE;
         }
-        int ringStart = generationStart - generationStart % RING_SIZE;
-        int position = recentStart > ringStart ? scanBucket((int) (getPrefix(id) >>> Integer.SIZE), id, exact) : -1;
-        return position >= 0 || Math.min(recentStart, ringStart) == 0
+        if (recentStart == 0) {
+            return -1;
+        }
+        long prefix = getPrefix(id.getLeadingWord());
+        int position = scanBucket((int) (prefix >>> Integer.SIZE), id, exact);
+        return position >= 0
                 ? position
-                : scanBucket(BUCKET_COUNT + (int) (getPrefix(id) >>> (Integer.SIZE - SPLIT_BITS)), id, exact);
+                : scanBucket(BUCKET_COUNT + (int) (prefix >>> (Integer.SIZE - SPLIT_BITS)), id, exact);
     }
 
     private int scanBucket(int bucket, EventId id, boolean exact) {
-        int fingerprint = (int) getPrefix(id);
+        int fingerprint = (int) getPrefix(id.getLeadingWord());
         int[] position = {-1};
         store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
             for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
@@ -115,8 +127,8 @@ final class IdIndex {
         return position[0];
     }
 
-    private int probeFullTable(int[] table, int startPosition, EventId id, boolean exact) {
-        int fingerprint = (int) getPrefix(id);
+    private int probeTable(int[] table, int startPosition, EventId id, boolean exact) {
+        int fingerprint = (int) getPrefix(id.getLeadingWord());
         int mask = table.length - 1;
         for (int slot = fingerprint & mask; table[slot] != 0; slot = (slot + 1) & mask) {
             int position = startPosition + (table[slot] & OFFSET_MASK) - 1;
@@ -127,64 +139,58 @@ final class IdIndex {
         return -1;
     }
 
-    private int probeCurrentTable(EventId id, boolean exact) {
-        long[] table = currentTable;
-        long prefix = getPrefix(id);
+    private void insertEntry(int offset) {
+        int[] table = currentTable;
+        int fingerprint = (int) prefixes[offset];
         int mask = table.length - 1;
-        for (int slot = (int) prefix & mask; table[slot] != 0; slot = (slot + 1) & mask) {
-            int position = generationStart + getOffset(table[slot]);
-            if (table[slot] >>> 24 == prefix && hasId(position, id, exact)) {
-                return position;
-            }
-        }
-        return -1;
-    }
-
-    private void insertEntry(long entry) {
-        int mask = currentTable.length - 1;
-        int slot = (int) (entry >>> 24) & mask;
-        while (currentTable[slot] != 0) {
+        int slot = fingerprint & mask;
+        while (table[slot] != 0) {
             slot = (slot + 1) & mask;
         }
-        currentTable[slot] = entry;
+        table[slot] = (fingerprint & ~OFFSET_MASK) | (offset + 1);
     }
 
     private void storeGeneration() {
-        ByteWriter[] buckets = new ByteWriter[BUCKET_COUNT];
-        Arrays.setAll(buckets, _ -> new ByteWriter(INITIAL_VALUE_BYTES));
-        int[] fullTable = new int[currentTable.length];
-        for (int slot = 0; slot < fullTable.length; slot++) {
-            long entry = currentTable[slot];
-            if (entry != 0) {
-                currentTable[slot] = 0;
-                fullTable[slot] = ((int) (entry >>> 24) & ~OFFSET_MASK) | (getOffset(entry) + 1);
-                buckets[(int) (entry >>> 56)]
-                        .writeInt((int) (entry >>> 24))
-                        .writeInt(generationStart + getOffset(entry));
-            }
+        int[] byteCounts = new int[BUCKET_COUNT];
+        for (long prefix : prefixes) {
+            byteCounts[(int) (prefix >>> Integer.SIZE)] += ENTRY_BYTES;
+        }
+        byte[][] values = new byte[BUCKET_COUNT][];
+        Arrays.setAll(values, bucket -> new byte[byteCounts[bucket]]);
+        for (int offset = GENERATION_SIZE - 1; offset >= 0; offset--) {
+            int bucket = (int) (prefixes[offset] >>> Integer.SIZE);
+            byteCounts[bucket] -= ENTRY_BYTES;
+            ByteWriter.putLong(
+                    values[bucket], byteCounts[bucket], prefixes[offset] << Integer.SIZE | (generationStart + offset));
         }
         for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-            store.put(
-                    Table.ID_INDEX.createKey(roomNumber, bucket, generationStart % RING_SIZE),
-                    buckets[bucket].toByteArray());
+            store.put(Table.ID_INDEX.createKey(roomNumber, bucket, generationStart), values[bucket]);
         }
-        fullTables.put(roomNumber, generationStart, fullTable);
+
+        fullTables.put(roomNumber, generationStart, currentTable);
+        currentTable = new int[currentTable.length];
         generationStart += GENERATION_SIZE;
-        if (generationStart % RING_SIZE == 0) {
-            IntStream.range(0, BUCKET_COUNT).forEach(this::splitBucket);
+        for (int index = 0; index < SPLITS_PER_GENERATION; index++) {
+            splitBucket((generationStart / GENERATION_SIZE * SPLITS_PER_GENERATION + index) % BUCKET_COUNT);
         }
     }
 
-    /** Copies a bucket of the full ring into 16 permanent ones, by the next four bits of the ID. */
+    /**
+     * Moves the entries of a bucket into 16 permanent ones, by the next four bits of the ID. Data of format 4 or earlier
+     * can have an entry in both, which is then repeated.
+     */
     private void splitBucket(int bucket) {
         ByteWriter[] parts = new ByteWriter[1 << SPLIT_BITS];
-        Arrays.setAll(parts, _ -> new ByteWriter(INITIAL_VALUE_BYTES));
-        store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
+        Arrays.setAll(parts, _ -> new ByteWriter(INITIAL_PART_BYTES));
+        List<byte[]> keys = new ArrayList<>();
+        store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (key, value) -> {
             for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
                 parts[(value[offset] & 0xFF) >> (Byte.SIZE - SPLIT_BITS)].writeBytes(value, offset, ENTRY_BYTES);
             }
-            return true;
+            return keys.add(key);
         });
+
+        keys.forEach(store::delete);
         for (int part = 0; part < parts.length; part++) {
             int permanentBucket = BUCKET_COUNT + bucket * parts.length + part;
             store.put(
@@ -198,11 +204,7 @@ final class IdIndex {
     }
 
     /** Returns the bucket in the upper half, and the fingerprint in the lower. */
-    private static long getPrefix(EventId id) {
-        return id.getLeadingWord() >>> (Integer.SIZE - BUCKET_BITS);
-    }
-
-    private static int getOffset(long entry) {
-        return (int) (entry & 0xFFFFFF) - 1;
+    private static long getPrefix(long leadingWord) {
+        return leadingWord >>> (Integer.SIZE - BUCKET_BITS);
     }
 }

@@ -9,10 +9,11 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.IdTable;
 import org.jspecify.annotations.Nullable;
 
 /** The events of a pack that is being imported: their IDs, their authors, and where the room already holds them. */
-final class PackEvents {
+final class PackEvents implements HashedPack.EntryFilter {
     /** In units of about a microsecond, for fair queueing. */
     private static final int STORED_LOOKUP_COST = 100;
 
@@ -26,7 +27,7 @@ final class PackEvents {
     final int externalCount;
 
     // Indexed by reference.
-    final EventId[] ids;
+    final IdTable ids;
     final int[] positions;
 
     // Indexed by entry. A chain's first event has the previous reference -1.
@@ -83,7 +84,7 @@ final class PackEvents {
         authors = hashed.authors;
         previousReferences = hashed.previousReferences;
         origins = hashed.origins;
-        positions = new int[ids.length];
+        positions = new int[ids.size()];
         likelyOrigins = new Origin[externalCount];
         for (int index = 0; index < entries.length; index++) {
             positions[externalCount + index] = NEW;
@@ -97,13 +98,14 @@ final class PackEvents {
     /** See {@link PackImport#resolveReferences}. */
     PackImport.Resolution resolveReferences() {
         for (int lookupCount = 0; resolvedCount < externalCount; resolvedCount++) {
-            int position = room.findRecentPosition(ids[resolvedCount]);
+            EventId id = hashed.pack.externalIds().get(resolvedCount);
+            int position = room.findRecentPosition(id);
             if (position < 0) {
                 if (lookupCount++ == MAX_STORED_LOOKUPS_PER_CALL) {
                     return PackImport.Resolution.INCOMPLETE;
                 }
                 cost += STORED_LOOKUP_COST;
-                position = room.findPosition(ids[resolvedCount], likelyOrigins[resolvedCount]);
+                position = room.findPosition(id, likelyOrigins[resolvedCount]);
                 if (position < 0) {
                     return PackImport.Resolution.MISSING_PARENTS;
                 }
@@ -126,20 +128,26 @@ final class PackEvents {
             if (isNew(reference) && entries[index].sequence() <= origin.maxStoredSequence) {
                 cost += STORED_LOOKUP_COST;
                 positions[reference] =
-                        room.findPosition(ids[reference], room.getChains().findOrigin(origin.key));
+                        room.findPosition(ids.getId(reference), room.getChains().findOrigin(origin.key));
                 if (!isNew(reference)) {
                     duplicatePositions.add(positions[reference]);
                 }
             }
             if (isNew(reference)) {
                 newCount++;
-                if (hashed.mayRepeatEvents && !newIds.add(ids[reference])) {
-                    throw new MalformedDataException("pack holds event " + ids[reference] + " twice");
+                if (hashed.mayRepeatEvents && !newIds.add(ids.getId(reference))) {
+                    throw new MalformedDataException("pack holds event " + ids.getId(reference) + " twice");
                 }
             } else if (previousReferences[index] >= 0 && isNew(previousReferences[index])) {
                 positions[previousReferences[index]] = STORED_AT_UNKNOWN_POSITION;
             }
         }
+    }
+
+    @Override
+    public boolean isWorthVerifying(Pack.Entry entry) {
+        Origin stored = room.getChains().findOrigin(entry.origin());
+        return stored == null || entry.sequence() > stored.maxSequence;
     }
 
     /** Returns whether the event is in the pack, is not stored, and has not yet been given a position. */
@@ -150,7 +158,7 @@ final class PackEvents {
     int getPosition(int reference) {
         if (positions[reference] == STORED_AT_UNKNOWN_POSITION) {
             cost += STORED_LOOKUP_COST;
-            positions[reference] = room.findPosition(ids[reference]);
+            positions[reference] = room.findPosition(ids.getId(reference));
         }
         return positions[reference];
     }

@@ -75,7 +75,7 @@ public final class PackImport {
         textBlock = pack.textBlock();
         ordinaryBytes = textBlock == null ? null : textBlock.packBytes();
         rows = new ArrayList<>(events.entries.length);
-        frontiersAfter = new int[events.ids.length];
+        frontiersAfter = new int[events.ids.size()];
         Arrays.fill(frontiersAfter, UNKNOWN_FRONTIER);
     }
 
@@ -84,9 +84,12 @@ public final class PackImport {
         return events.resolveReferences();
     }
 
-    /** Recomputes the IDs of up to {@code maxCount} more events, and returns whether all are done. */
-    public boolean hashEvents(int maxCount) {
-        return events.hashed.hashEvents(maxCount);
+    /**
+     * Does about {@code costBudget} of the work of {@link #verifyEvents} that other appends do not invalidate: the IDs, and
+     * the signatures before any that may be a duplicate. Returns whether all of it is done.
+     */
+    public boolean hashSlice(int costBudget) {
+        return events.hashed.runSlice(costBudget, events);
     }
 
     /** Recomputes the remaining IDs, finds the new events, and checks their chains, senders and signatures. */
@@ -214,7 +217,7 @@ public final class PackImport {
     private void checkErasure(int index, @Nullable ErasureProof proof) {
         Pack.Entry entry = events.entries[index];
         EventBody body = entry.packedBody().toBody();
-        EventId id = events.ids[events.externalCount + index];
+        EventId id = events.ids.getId(events.externalCount + index);
         boolean verifiable = Remnants.isVerifiable(entry.format(), body.type(), body.isState());
         if (entry.references().length == 0 || body.isMerge()) {
             throw new MalformedDataException("create or merge event " + id + " is erased");
@@ -251,7 +254,7 @@ public final class PackImport {
         boolean accepted;
         if (body.isState()) {
             EventId[] cited = new EventId[entry.references().length];
-            Arrays.setAll(cited, i -> events.ids[entry.references()[i]]);
+            Arrays.setAll(cited, i -> events.ids.getId(entry.references()[i]));
             Event event = room.createEvent(
                     entry.format(), entry.origin(), entry.sequence(), cited, entry.timestamp(), body.toBody());
             accepted = room.getStateGraph().findViolation(frontierBefore, event) == null;
@@ -272,12 +275,14 @@ public final class PackImport {
         events.positions[reference] = position;
         frontiersAfter[reference] = frontierAfter;
         return new NewRow(
-                events.ids[reference],
+                events.ids,
+                reference,
                 entry,
                 events.positions,
                 certificate,
                 author.senderKey,
                 accepted,
+                events.hashed.flat[index],
                 frontierBefore,
                 frontierAfter,
                 textBlock == null ? NewRow.NO_BLOCK : room.getLength());

@@ -130,7 +130,7 @@ final class PackVerifier {
     }
 
     private void checkSignatures() {
-        boolean[] covered = new boolean[events.ids.length];
+        boolean[] covered = new boolean[events.ids.size()];
         IntArrayList signedIndexes = new IntArrayList();
         for (int index = events.entries.length - 1; index >= 0; index--) {
             if (!events.isNew(events.externalCount + index)) {
@@ -153,6 +153,6 @@ final class PackVerifier {
     }
 
     private EventId getId(int index) {
-        return events.ids[events.externalCount + index];
+        return events.ids.getId(events.externalCount + index);
     }
 }

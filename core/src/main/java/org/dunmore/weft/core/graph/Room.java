@@ -54,7 +54,7 @@ public final class Room {
         for (int position = checkpoint; position < log.getLength(); position++) {
             StoredEvent event = log.getEvent(position);
             chains.replayRow(event, log);
-            idIndex.addEvent(event.getId(), position);
+            idIndex.addEvent(event.getId().getLeadingWord(), position);
         }
         updateCurrentFrontier();
     }
@@ -238,12 +238,12 @@ public final class Room {
         if (startPosition == 0) {
             store.put(Table.ROOMS.createKey(number), id.createEventId().toBytes());
         }
-        int endPosition = startPosition + rows.size();
         LogRange.Builder range = new LogRange.Builder(startPosition);
-        for (NewRow row : rows) {
-            range.addRow(
-                    appendRow(row, rows.size(), getLength() + 1 == endPosition).index,
-                    row.entry().sequence());
+        boolean[] superseded = findSupersededRows(rows, startPosition);
+        for (int index = 0; index < superseded.length; index++) {
+            NewRow row = rows.get(index);
+            Branch branch = appendRow(row, superseded.length, index + 1 == superseded.length, superseded[index]);
+            range.addRow(branch.index, row.entry().sequence());
         }
         if (startPosition == 0 || structuredEndPosition > startPosition) {
             store.put(
@@ -255,19 +255,36 @@ public final class Room {
         return range.build();
     }
 
-    private Branch appendRow(NewRow row, int appendedCount, boolean cutPoint) {
+    /** Marks each row that is the {@code previous} of a later one, with no checkpoint of the chains between them. */
+    private static boolean[] findSupersededRows(List<NewRow> rows, int startPosition) {
+        boolean[] superseded = new boolean[rows.size()];
+        for (int index = 1; index < superseded.length; index++) {
+            NewRow row = rows.get(index);
+            int previousPosition =
+                    row.entry().sequence() > 1 ? row.positions()[row.entry().references()[0]] : -1;
+            if (previousPosition >= startPosition
+                    && (previousPosition ^ (startPosition + index)) < IdIndex.GENERATION_SIZE) {
+                superseded[previousPosition - startPosition] = true;
+            }
+        }
+        return superseded;
+    }
+
+    private Branch appendRow(NewRow row, int appendedCount, boolean cutPoint, boolean superseded) {
         int position = getLength();
         int[] parentPositions = registry.caches.rowWriter().listParentPositions(row);
         Branch branch = chains.assignBranch(row, parentPositions, position, appendedCount, log);
         PackedBody body = row.entry().packedBody();
-        boolean flat = FlatContent.isFlat(body);
-        log.appendRow(row, parentPositions, branch, cutPoint, flat);
-        chains.extendBranch(branch, row.id(), row.entry().sequence(), parentPositions, position);
-        idIndex.addEvent(row.id(), position);
-        if (!flat && !body.isState() && !body.isMerge()) {
+        log.appendRow(row, parentPositions, branch, cutPoint);
+        chains.extendBranch(branch, row.entry().sequence(), parentPositions, position);
+        if (!superseded) {
+            chains.publishHead(branch, row.ids().getId(row.reference()));
+        }
+        idIndex.addEvent(row.ids().getLeadingWord(row.reference()), position);
+        if (!row.flat() && !body.isState() && !body.isMerge()) {
             structuredEndPosition = position + 1;
         }
-        if (getLength() % IdIndex.GENERATION_SIZE == 0) {
+        if ((getLength() & (IdIndex.GENERATION_SIZE - 1)) == 0) {
             chains.storeCheckpoint();
         }
         return branch;

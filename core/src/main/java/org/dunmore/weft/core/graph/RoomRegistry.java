@@ -24,6 +24,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.IdTable;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.StateEvent;
@@ -308,12 +309,14 @@ public final class RoomRegistry {
         int frontierAfter =
                 event.body().isState() ? room.getStateGraph().addStateEvent(frontier, event, position) : frontier;
         room.appendRows(List.of(new NewRow(
-                event.id(),
+                new IdTable(List.of(event.id()), 1),
+                0,
                 entry,
                 parentPositions,
                 identity.certificate(),
                 room.getStateGraph().findUser(event.body().sender()),
                 true,
+                FlatContent.isFlat(entry.packedBody()),
                 frontier,
                 frontierAfter,
                 NewRow.NO_BLOCK)));

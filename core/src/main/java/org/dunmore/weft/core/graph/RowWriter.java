@@ -29,8 +29,7 @@ final class RowWriter {
     }
 
     /** Returns a buffer that holds the row until the next call. */
-    ByteWriter encodeRow(
-            NewRow newRow, int[] parentPositions, int position, Branch branch, boolean cutPoint, boolean flat) {
+    ByteWriter encodeRow(NewRow newRow, int[] parentPositions, int position, Branch branch, boolean cutPoint) {
         Pack.Entry entry = newRow.entry();
         PackedBody body = entry.packedBody();
         byte[] signature = entry.signature();
@@ -47,9 +46,13 @@ final class RowWriter {
                 | (message ? StoredEvent.MESSAGE_TYPE : 0)
                 | (longText ? StoredEvent.LONG_TEXT : 0)
                 | (textInBlock ? StoredEvent.TEXT_IN_BLOCK : 0));
-        newRow.id().write(row);
-        row.writeInt(branch.index).writeInt(entry.sequence());
-        row.writeInt(newRow.frontierAfter()).writeLong(entry.timestamp());
+        row.reserveBytes(StoredEvent.LINKS_OFFSET - StoredEvent.ID_OFFSET);
+        byte[] buffer = row.getBuffer();
+        newRow.ids().copyId(newRow.reference(), buffer, StoredEvent.ID_OFFSET);
+        ByteWriter.putInt(buffer, StoredEvent.BRANCH_OFFSET, branch.index);
+        ByteWriter.putInt(buffer, StoredEvent.SEQUENCE_OFFSET, entry.sequence());
+        ByteWriter.putInt(buffer, StoredEvent.FRONTIER_AFTER_OFFSET, newRow.frontierAfter());
+        ByteWriter.putLong(buffer, StoredEvent.TIMESTAMP_OFFSET, entry.timestamp());
 
         links.clear();
         if (body.isState()) {
@@ -74,7 +77,7 @@ final class RowWriter {
         if (stateKey != null) {
             row.writeString(stateKey);
         }
-        writeContentHeader(entry.format(), body, flat);
+        writeContentHeader(entry.format(), body, newRow.flat());
         if (textInBlock) {
             row.writeVarint(newRow.blockPosition()).writeVarint(body.textOffset());
         } else if (!longText) {

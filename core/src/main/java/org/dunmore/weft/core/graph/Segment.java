@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
 
 /** Up to {@link #ROW_COUNT} consecutive rows, each after its varint length, as they are stored. */
 final class Segment {
@@ -12,14 +13,33 @@ final class Segment {
     final int[] rowOffsets = new int[ROW_COUNT];
     int rowCount;
 
+    /** Whether a {@link StoredEvent} may refer to {@link #data}. */
+    boolean shared;
+
+    private final int startOffset;
+
     Segment(int initialCapacity) {
+        startOffset = 0;
         data = new ByteWriter(initialCapacity);
     }
 
-    /** Takes ownership of {@code rows}. */
-    Segment(byte[] rows) {
-        data = ByteWriter.wrap(rows);
-        indexRows(0);
+    /** Takes ownership of {@code bytes}, which holds rows from {@code startOffset} to its end. */
+    private Segment(byte[] bytes, int startOffset) {
+        data = ByteWriter.wrap(bytes);
+        this.startOffset = startOffset;
+        indexRows(startOffset);
+    }
+
+    /** Returns the full segment in a {@link Compression} block. It shares {@code value} unless that is compressed. */
+    static Segment decode(byte[] value) {
+        ByteReader rows = Compression.openBlock(new ByteReader(value), Integer.MAX_VALUE);
+        return new Segment(rows.getBuffer(), rows.getOffset());
+    }
+
+    /** Removes all rows of a segment that is not {@link #shared}. */
+    void clear() {
+        data.clear();
+        rowCount = 0;
     }
 
     byte[] copyRow(int rowIndex) {
@@ -30,7 +50,7 @@ final class Segment {
     /** Returns a segment that has {@code row} at {@code rowIndex}. This one stays valid for its readers. */
     Segment copyWithRow(int rowIndex, ByteWriter row) {
         Segment copy = new Segment(data.size() + row.size());
-        ByteReader reader = new ByteReader(data.getBuffer(), 0, data.size());
+        ByteReader reader = new ByteReader(data.getBuffer(), startOffset, data.size());
         for (int index = 0; index < rowCount; index++) {
             ByteWriter formerRow = ByteWriter.wrap(reader.readBytes(reader.readVarint()));
             copy.appendRow(index == rowIndex ? row : formerRow);

@@ -22,7 +22,7 @@ class IdSorterTest {
             Arrays.sort(expected, (a, b) -> Arrays.compareUnsigned(a.toBytes(), b.toBytes()));
 
             int[] references = IntStream.range(-1, count).toArray();
-            int[] sorted = sorter.sortReferences(ids, references, 1);
+            int[] sorted = sorter.sortReferences(new IdTable(Arrays.asList(ids), count), references, 1);
             assertThat(Arrays.stream(sorted, 0, count).mapToObj(index -> ids[index]))
                     .containsExactly(expected);
         }

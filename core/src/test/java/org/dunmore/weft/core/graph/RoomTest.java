@@ -22,9 +22,7 @@ class RoomTest {
     void findsEveryEventAfterRestartsAcrossSegmentsAndCheckpoints() {
         TestServer east = joinServer("east.test");
         List<EventId> ids = new ArrayList<>();
-        for (int length :
-                new int[] {255, 256, 257, IdIndex.GENERATION_SIZE, IdIndex.RING_SIZE + 2 * IdIndex.GENERATION_SIZE + 300
-                }) {
+        for (int length : new int[] {255, 256, 257, IdIndex.GENERATION_SIZE, 18 * IdIndex.GENERATION_SIZE + 300}) {
             while (west.getRoom(roomId).getLength() < length) {
                 ids.add(west.send(roomId, "x".repeat(ids.size() % 1000 == 0 ? 5000 : 10))
                         .getId());

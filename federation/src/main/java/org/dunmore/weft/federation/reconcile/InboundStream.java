@@ -23,8 +23,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private static final int STATUS_BYTES = 8;
 
-    /** A usual pack of 4,096 events takes three slices, and its last few events are hashed in the slice that stores it. */
-    private static final int HASHING_SLICE_EVENTS = 1360;
+    /** A pack with more events takes several slices to hash, and only one stream at a time holds such a decoded pack. */
+    private static final int HASHING_SLICE_EVENTS = 800;
 
     private static final long MAX_SILENCE_MILLIS = 4000;
 
@@ -169,7 +169,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         addBufferedBytes(chunk.bytes().length);
         if (end == partialPackLength) {
             endPartialPack();
-            enqueueItem(new Item(pack.toByteArray(), PackCodec.readEventCount(pack.getBuffer()), null));
+            byte[] bytes = pack.getBuffer().length == end ? pack.getBuffer() : pack.toByteArray();
+            enqueueItem(new Item(bytes, PackCodec.readEventCount(bytes), null));
         }
     }
 
@@ -360,7 +361,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return true;
         }
         buffers.hashingStream = null;
-        if (!packImport.hashEvents(HASHING_SLICE_EVENTS)) {
+        if (!packImport.hashSlice(RoomImporter.HASHING_SLICE_COST)) {
             buffers.hashingStream = this;
         }
         return buffers.hashingStream == null;

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Imports one pack that did not arrive on a connection, in slices and in turn with the room's streams. */
 public final class OfflinePackImport implements PackSource {
-    private static final int HASHING_SLICE_EVENTS = 1024;
 
     private final RoomReplica replica;
     private final RoomImporter importer;
@@ -76,7 +75,7 @@ public final class OfflinePackImport implements PackSource {
             throw new MalformedDataException("its events cite events that this server lacks");
         }
         if (resolution == PackImport.Resolution.COMPLETE
-                && packImport.hashEvents(HASHING_SLICE_EVENTS)
+                && packImport.hashSlice(RoomImporter.HASHING_SLICE_COST)
                 && importer.authorizeSlice(this, packImport)) {
             importer.endAuthorization(this);
             importer.prepareForwarding(

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the packs of one room's streams into its log, one pack at a time. */
 final class RoomImporter {
+    /** A send waits for several slices on its way through the event loop. */
+    static final int HASHING_SLICE_COST = 2400;
+
     private static final long AUTHORIZATION_SLICE_WORK = 20_000;
 
     private final LocalRoom local;
