@@ -3,9 +3,14 @@ package org.dunmore.weft.server.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /**
- * The workload from which {@code weft prepare} records the JVM's ahead-of-time cache: starts, a catch-up and live chat.
+ * The workload from which {@code weft prepare} records the JVM's ahead-of-time cache: starts, a join, live chat and a heal.
  * The cache holds the loaded classes and the method profiles. See journal/jvm-options.md.
  */
 public final class TrainingRun {
@@ -13,6 +18,12 @@ public final class TrainingRun {
     private static final int LIVE_MESSAGE_COUNT = 150;
     private static final int SEARCH_COUNT = 5;
     private static final String MULTILINGUAL_TEXT = "Water, água, вода, مَاء, ውሃ, 水 💧\n".repeat(100);
+
+    /** The gap is one stored pack and a part of another, and its joins are enough conflicts to compile resolution. */
+    private static final int USERS_PER_SIDE = 300;
+
+    private static final int GAP_MESSAGES_PER_USER = 15;
+    private static final int SENDER_THREAD_COUNT = 4;
 
     private TrainingRun() {}
 
@@ -40,10 +51,42 @@ public final class TrainingRun {
                         "/search", Map.of("search_categories", Map.of("room_events", Map.of("search_term", "water"))));
             }
             federation.createAdminClient("second.invalid").get("/rooms/" + roomId);
-            federation.stopServer("second.invalid");
-            federation.startServer("second.invalid");
+            healSplit(federation, roomId, sender, receiver, since);
         }
         System.exit(0);
+    }
+
+    /** The servers run in turn, so that their events are concurrent, and then together. */
+    private static void healSplit(
+            LocalFederation federation, String roomId, JsonClient sender, JsonClient receiver, String startToken)
+            throws InterruptedException {
+        federation.stopServer("second.invalid");
+        fillSide(federation, "first.invalid", roomId, GAP_MESSAGES_PER_USER);
+        federation.stopServer("first.invalid");
+        federation.startServer("second.invalid");
+        fillSide(federation, "second.invalid", roomId, 1);
+        federation.startServer("first.invalid");
+        String membersPath = "/rooms/" + roomId + "/joined_members";
+        LocalFederation.waitUntil(() -> sender.get(membersPath).equals(receiver.get(membersPath)));
+        JsonNode response = receiver.get("/sync?since=" + startToken);
+        while (response.path("rooms").path("join").has(roomId)) {
+            response = receiver.get("/sync?since=" + response.path("next_batch").asString());
+        }
+    }
+
+    private static void fillSide(LocalFederation federation, String serverName, String roomId, int messagesPerUser) {
+        try (ExecutorService senders = Executors.newFixedThreadPool(SENDER_THREAD_COUNT)) {
+            IntStream.range(0, USERS_PER_SIDE)
+                    .mapToObj(index -> CompletableFuture.runAsync(
+                            () -> {
+                                JsonClient user = federation.registerUser(serverName, "user" + index);
+                                joinRoom(user, roomId, serverName);
+                                sendMessages(user, roomId, messagesPerUser);
+                            },
+                            senders))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
     }
 
     static String createRoom(JsonClient user, String name) {
