@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The users and rooms that /sync has served since the start. It routes each change to the requests that wait for it. */
 final class SyncRegistry {
+    /** The delay of a membership update in a catch-up, which would otherwise resolve the state after each pack. */
+    private static final int CATCH_UP_UPDATE_MILLIS = 200;
+
     private final ServerContext context;
     private final ViewRegistry views;
     private final UserDataSource userData;
@@ -208,10 +212,16 @@ final class SyncRegistry {
         handleRoomChange(room);
         if (memberships.isStale() && !membershipUpdateQueued && !usersById.isEmpty()) {
             membershipUpdateQueued = true;
-            workQueue.addLiveTask(() -> {
+            Runnable update = () -> {
                 membershipUpdateQueued = false;
                 memberships.updateIndex();
-            });
+            };
+            if (context.gateway().getCatchUpState() == RoomGateway.CatchUpState.NONE) {
+                workQueue.addLiveTask(update);
+            } else {
+                var _ = context.eventLoop()
+                        .schedule(() -> workQueue.addLiveTask(update), CATCH_UP_UPDATE_MILLIS, TimeUnit.MILLISECONDS);
+            }
         }
     }
 
