@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Peer;
@@ -46,12 +47,19 @@ public final class MemberRanking {
         return getIndex(peer) < ownIndex;
     }
 
-    /**
-     * Returns the members ranked above this server, most preferred first: its parent in a complete tree, then those
-     * on either side of that one, by distance in rank.
-     */
-    List<Peer> listParentCandidates() {
-        int idealIndex = (ownIndex - 1) / FAN_OUT;
+    List<Peer> listMembersAboveSelf() {
+        return rankedMembers.subList(0, ownIndex);
+    }
+
+    /** Returns the index of this server's parent in a complete tree of itself and the members that match {@code filter}. */
+    int findIdealParentIndex(Predicate<Peer> filter) {
+        List<Peer> higherMembers =
+                listMembersAboveSelf().stream().filter(filter).toList();
+        return higherMembers.isEmpty() ? 0 : getIndex(higherMembers.get((higherMembers.size() - 1) / FAN_OUT));
+    }
+
+    /** Returns the members ranked above this server, most preferred first: by their distance from {@code idealIndex}. */
+    List<Peer> listParentCandidates(int idealIndex) {
         return IntStream.range(0, ownIndex)
                 .boxed()
                 .sorted(Comparator.comparingInt((Integer index) -> getTier(rankedMembers.get(index)))

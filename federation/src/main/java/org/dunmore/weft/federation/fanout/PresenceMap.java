@@ -25,7 +25,7 @@ final class PresenceMap {
     private Map<RoomLink, Set<Integer>> reports = Map.of();
     private List<Peer> members = List.of();
     private Map<Peer, Absence> absences = Map.of();
-    private long lastReturnMillis = Scheduler.DISTANT_PAST;
+
     private long lastChangeMillis = Scheduler.DISTANT_PAST;
 
     PresenceMap(Scheduler scheduler, RoomReplica replica, Peer self) {
@@ -34,9 +34,10 @@ final class PresenceMap {
         ownHash = getHash(self);
     }
 
-    /** Returns when an absent member last returned. */
-    long getLastReturnMillis() {
-        return lastReturnMillis;
+    /** Returns whether {@code member} is in a quarter or more of the room that has been absent for some time. */
+    boolean isCutOff(Peer member, long now) {
+        Absence absence = 4 * absences.size() >= members.size() ? absences.get(member) : null;
+        return absence != null && now - absence.sinceMillis >= ParentSelector.SETTLE_MILLIS;
     }
 
     Map<Peer, Absence> getAbsences() {
@@ -89,7 +90,7 @@ final class PresenceMap {
                 currentAbsences.put(member, absences.getOrDefault(member, new Absence(now, scheduler.getWallMillis())));
             }
         }
-        lastReturnMillis = currentAbsences.size() < absences.size() ? now : lastReturnMillis;
+
         absences = currentAbsences;
     }
 

@@ -29,47 +29,55 @@ public final class TreeDissemination implements Dissemination {
     private final ParentSelector selector;
     private final PresenceMap presence;
     private final BridgeFinder bridgeFinder;
-    private final LinkTiming timing;
+    private final Demotions demotions;
+    private final RoomTopology topology;
+    private final HealCheck healCheck;
     private final SiteContacts contacts;
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.replica = replica;
         scheduler = context.scheduler();
         metered = context.settings().metered();
-        selector = new ParentSelector(context, peers, replica);
         ConnectionPlanner planner = peers.getPlanner();
         Peer self = peers.getDirectory().getPeer(context.getServerName());
+        demotions = new Demotions(replica, peers);
+        topology = new RoomTopology(replica, peers.getDirectory(), self, demotions);
+        selector = new ParentSelector(self.getName(), peers, replica, topology, demotions);
         presence = new PresenceMap(context.scheduler(), replica, self);
         bridgeFinder = new BridgeFinder(context.scheduler(), planner, replica, presence);
-        timing = new LinkTiming(replica, metered);
+        healCheck = new HealCheck(replica, planner, topology, demotions, metered);
         contacts = new SiteContacts(planner);
     }
 
     @Override
     public long updateLinks(long now) {
-        long nextMillis = selector.updateSelection(presence.getLastReturnMillis(), now);
         if (!replica.isJoined()) {
+            selector.clearParent();
             replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
-            return nextMillis;
+            return Scheduler.NEVER;
         }
-        timing.countMembers();
+        topology.updateTopology(presence, now);
+        long nextMillis = selector.updateSelection(now);
         boolean contactsLinked = contacts.updateContacts(
-                getSiteRank() < ParentSelector.NEIGHBOR_COUNT && !metered ? selector.getRemoteSites() : List.of(),
+                getSiteRank() < RoomTopology.GATEWAY_COUNT && !metered ? topology.getRemoteSites() : List.of(),
                 getSiteRank(),
                 replica.getRoom(),
                 replica.isLargeGapPending(),
                 now);
         nextMillis = Math.min(nextMillis, bridgeFinder.updateBridge(now));
+        healCheck.updateCheck(presence.getAbsences(), now);
         setLinkModes(now);
         nextMillis = Math.min(nextMillis, presence.updateReports(now));
-        return contactsLinked || !presence.getAbsences().isEmpty()
-                ? Math.min(nextMillis, now + 2 * ParentSelector.SEARCH_POLL_MILLIS)
+        return contactsLinked
+                        || healCheck.isPending()
+                        || !presence.getAbsences().isEmpty()
+                ? Math.min(nextMillis, now + 2 * ParentSearch.POLL_MILLIS)
                 : nextMillis;
     }
 
     @Override
-    public long getAnnounceIntervalMillis(LinkState link) {
-        return timing.getAnnounceIntervalMillis(link);
+    public void handleMemberChanged() {
+        topology.markStale();
     }
 
     /**
@@ -79,14 +87,14 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public boolean acceptsChild(LinkState link) {
         Peer child = link.getPeer();
-        MemberRanking ranking = selector.getRanking();
+        MemberRanking ranking = topology.getRanking();
         if (!link.isEager() || ranking.ranksAboveSelf(child)) {
             return false;
         }
         if (!child.isShared()) {
             return true;
         }
-        if (!selector.mayLinkToOtherSites()) {
+        if (!topology.mayLinkToOtherSites()) {
             return false;
         }
         // Servers behind NAT cannot dial each other, so each may need its own edge.
@@ -94,16 +102,19 @@ public final class TreeDissemination implements Dissemination {
             return true;
         }
         long now = scheduler.getNow();
-        Comparator<Peer> preference = Comparator.comparing((Peer peer) -> selector.isDemoted(peer, now))
+        Comparator<Peer> preference = Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
                 .thenComparingInt(ranking::getIndex);
         return replica.getLinks().stream()
                         .noneMatch(other -> other.getState().isEager()
                                 && other.getPeer().getSite().equals(child.getSite())
                                 && preference.compare(other.getPeer(), child) < 0
                                 && !other.getPeer().isOverdue())
-                && (getSiteRank() == 0
-                        || selector.getRankInSite(child) == 0
-                        || replica.getMembers().size() < ParentSelector.LARGE_ROOM_SIZE);
+                && (getSiteRank() == 0 || topology.getRankInSite(child) == 0 || !topology.isLargeRoom());
+    }
+
+    @Override
+    public long getOverdueSinceMillis(Peer peer, long now) {
+        return healCheck.getOverdueSinceMillis(peer, now);
     }
 
     @Override
@@ -113,23 +124,26 @@ public final class TreeDissemination implements Dissemination {
 
     @Override
     public int getSiteRank() {
-        return selector.getSiteRank();
+        return replica.isJoined() ? topology.getSiteRank() : 0;
     }
 
     @Override
     public int getRankInSite(Peer peer) {
-        return selector.getRankInSite(peer);
+        return topology.getRankInSite(peer);
     }
 
     @Override
     public boolean comparesLinks() {
-        int siteCount = selector.getRemoteSites().size();
+        int siteCount = topology.getRemoteSites().size();
         return getSiteRank() == 0 && siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered;
     }
 
+    /** Any member can win with an event that it has shown to nobody else, so only this server's own choices count. */
     @Override
     public void recordLateTree(Peer winner) {
-        selector.recordLateTree(winner);
+        if (selector.getLinkMode(winner) == LinkMode.LAZY || winner.equals(healCheck.getTarget())) {
+            selector.replaceLateParent(winner, scheduler.getNow());
+        }
     }
 
     @Override
@@ -148,7 +162,8 @@ public final class TreeDissemination implements Dissemination {
         for (RoomLink link : replica.getLinks()) {
             Peer peer = link.getPeer();
             LinkMode mode = selector.getLinkMode(peer);
-            boolean lazy = mode == LinkMode.NONE && (peer.equals(bridge) || contacts.isLinked(peer, now));
+            boolean lazy = mode == LinkMode.NONE
+                    && (peer.equals(bridge) || peer.equals(healCheck.getTarget()) || contacts.isLinked(peer, now));
             link.getState().setOwnMode(lazy ? LinkMode.LAZY : mode);
         }
         replica.getLinks().forEach(link -> link.getState().setChildAccepted(acceptsChild(link.getState())));

@@ -21,6 +21,8 @@ final class AnnouncedTips {
     private List<EventId> newerTips = List.of();
     private List<EventId> newerOffer = List.of();
     private long newerSinceMillis;
+    private List<EventId> lastTips = List.of();
+    private long lastAnnouncedMillis = Scheduler.DISTANT_PAST;
     private int checkedLength = -1;
     private @Nullable EventId absentTip;
     private long absentTipLookupMillis;
@@ -30,9 +32,20 @@ final class AnnouncedTips {
     }
 
     /** Replaces the last announcement, but keeps waiting for tips that are already awaited. */
-    void recordTips(List<EventId> tips, long now) {
+    void recordTips(List<EventId> tips, long expectedSinceMillis, long now) {
         newerTips = tips;
-        newerSinceMillis = now;
+        newerSinceMillis = expectedSinceMillis;
+        lastTips = tips;
+        lastAnnouncedMillis = now;
+    }
+
+    long getLastAnnouncedMillis() {
+        return lastAnnouncedMillis;
+    }
+
+    /** Returns whether the last announcement had each of {@code tips}. */
+    boolean containsTips(List<EventId> tips) {
+        return lastTips.containsAll(tips);
     }
 
     /** Replaces the last offer. It does not replace an announcement, which the peer will not repeat. */
@@ -46,6 +59,7 @@ final class AnnouncedTips {
     }
 
     void clear() {
+        lastTips = List.of();
         newerOffer = List.of();
         awaitedTips.clear();
         newerTips = List.of();

@@ -8,10 +8,14 @@ public interface Dissemination {
     /** Sets link modes and demands connections. Returns when to call again if nothing changes. */
     long updateLinks(long now);
 
-    long getAnnounceIntervalMillis(LinkState link);
+    /** Records a change in a member's reachability, distance or descriptor. */
+    void handleMemberChanged();
 
     /** Returns whether this server follows the peer of {@code link} if that asks for an eager link. */
     boolean acceptsChild(LinkState link);
+
+    /** Returns since when the tree should have delivered the tips of {@code peer}'s first announcement on a connection. */
+    long getOverdueSinceMillis(Peer peer, long now);
 
     /** Returns whether this server links to {@code peer} because the tree may not reach it. */
     boolean isBridge(Peer peer);

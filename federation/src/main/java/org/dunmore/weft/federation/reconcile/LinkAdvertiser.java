@@ -24,11 +24,18 @@ final class LinkAdvertiser {
     private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
+    private static final long MAX_LAZY_INTERVAL_MILLIS = 5000;
+    private static final long SLOW_INTERVAL_MILLIS = 20_000;
+
+    /** Less than the time for which an audit's connection stays open. */
+    private static final long MAX_INTERVAL_MILLIS = 100_000;
+
+    // Any one announcement reveals a gap, so a pair that is only connected announces less often in a larger room.
+    private static final long LAN_MILLIS_PER_MEMBER = 200;
+    private static final long WAN_MILLIS_PER_MEMBER = 1000;
 
     private final LocalRoom local;
     private final InboundStreams inboundStreams;
-    private final Dissemination dissemination;
-    private final LoadBudgets loadBudgets;
     private final LinkState link;
     private final RoomId roomId;
     private final Peer peer;
@@ -48,16 +55,10 @@ final class LinkAdvertiser {
     private boolean announcedAllTips;
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
-    LinkAdvertiser(
-            LocalRoom local,
-            InboundStreams inboundStreams,
-            Dissemination dissemination,
-            LoadBudgets loadBudgets,
-            LinkState link) {
+    LinkAdvertiser(LocalRoom local, InboundStreams inboundStreams, LinkState link) {
+
         this.local = local;
         this.inboundStreams = inboundStreams;
-        this.dissemination = dissemination;
-        this.loadBudgets = loadBudgets;
         this.link = link;
         roomId = local.room().getId();
         peer = link.getPeer();
@@ -78,7 +79,7 @@ final class LinkAdvertiser {
     /** Sends changed presence, backlog and tips, and returns when to call again. */
     long sendReports(Connection connection, long now) {
         // A removed peer that kept its last report would not look for a member that can show it the removal.
-        Set<Integer> presence = link.isEager() && local.isMember(peer.getName()) ? ownPresence : Set.of();
+        Set<Integer> presence = link.isEager() && link.isMember() ? ownPresence : Set.of();
         if (!presence.equals(sentPresence)) {
             sentPresence = presence;
             connection.sendMessage(new Presence(
@@ -89,14 +90,14 @@ final class LinkAdvertiser {
 
     /** Tells a peer that sends duplicates what this server holds by now, so that its stream skips ahead. */
     void reportDuplicates(Connection connection, long now) {
-        if (now - lastDuplicateReportMillis >= peer.getPeriodMillis() / 2 && local.isMember(peer.getName())) {
+        if (now - lastDuplicateReportMillis >= peer.getPeriodMillis() / 2 && link.isMember()) {
             lastDuplicateReportMillis = now;
             sendAnnouncement(connection, true, 0, now);
         }
     }
 
     private long reportBacklog(Connection connection, long now) {
-        boolean expectsGap = link.isEager() && local.isMember(peer.getName()) && inboundStreams.isGapReported(link);
+        boolean expectsGap = link.isEager() && link.isMember() && inboundStreams.isGapReported(link);
         int expectedLength = expectsGap ? local.room().getLength() + inboundStreams.getPendingEventCount(link) : 0;
         if (expectedLength == sentExpectedLength) {
             return Scheduler.NEVER;
@@ -121,15 +122,34 @@ final class LinkAdvertiser {
                 : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS);
     }
 
+    /** An eager link without a stream to the peer works as a lazy one. */
+    private boolean isLazy() {
+        return link.getMode() == LinkMode.LAZY || (link.isEager() && !link.isSending());
+    }
+
+    private long getAnnounceIntervalMillis() {
+        if (isLazy() && !peer.isMetered() && !local.context().settings().metered()) {
+            return Math.min(2 * peer.getPeriodMillis(), MAX_LAZY_INTERVAL_MILLIS);
+        }
+        if (link.getMode() != LinkMode.NONE) {
+            return SLOW_INTERVAL_MILLIS;
+        }
+        return Math.clamp(
+                (peer.isOverWan() ? WAN_MILLIS_PER_MEMBER : LAN_MILLIS_PER_MEMBER)
+                        * local.rights().getJoinedServers().size(),
+                SLOW_INTERVAL_MILLIS,
+                MAX_INTERVAL_MILLIS);
+    }
+
     private long announceTips(Connection current, long now) {
         Room room = local.room();
         boolean changed = announcedLength != room.getLength();
         boolean largeGrowth = link.getMode() != LinkMode.NONE && GapSize.isLarge(room, linkedLength);
-        if ((!changed && announcedAllTips && !largeGrowth) || !local.isMember(peer.getName())) {
+        if ((!changed && announcedAllTips && !largeGrowth) || !link.isMember()) {
             return Scheduler.NEVER;
         }
         int growth = room.getLength() - linkedLength;
-        long interval = dissemination.getAnnounceIntervalMillis(link) + getCongestionDelayMillis(current);
+        long interval = getAnnounceIntervalMillis() + getCongestionDelayMillis(current);
         if (largeGrowth && growth >= 2 * announcedGrowth && peer.isShared() && !link.isSending()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
             interval = 0;
@@ -142,15 +162,16 @@ final class LinkAdvertiser {
         if (now < dueMillis) {
             return dueMillis;
         }
-        long slowDueMillis = lastAnnounceMillis + LoadBudgets.SLOW_ANNOUNCE_FACTOR * interval;
-        if (link.getMode() == LinkMode.LAZY && now < slowDueMillis && !loadBudgets.tryAcquireAnnouncement(now)) {
-            return slowDueMillis;
+        if (!largeGrowth
+                && lastAnnounceMillis != Scheduler.DISTANT_PAST
+                && link.announcedTips.containsTips(listTips())) {
+            // The peer has announced every tip of this server, so it lacks nothing.
+            announcedAllTips = true;
+            recordAnnouncedLength();
+            return Scheduler.NEVER;
         }
         // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
-        boolean urgent = largeGrowth
-                || link.getMode() == LinkMode.LAZY
-                || (link.isEager() && !link.isSending())
-                || lastAnnounceMillis == Scheduler.DISTANT_PAST;
+        boolean urgent = largeGrowth || isLazy() || lastAnnounceMillis == Scheduler.DISTANT_PAST;
         sendAnnouncement(current, largeGrowth, urgent ? 0 : Math.min(interval / 2, MAX_BATCH_DELAY_MILLIS), now);
         return announcedAllTips ? Scheduler.NEVER : now + interval;
     }
@@ -158,8 +179,7 @@ final class LinkAdvertiser {
     private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {
         Room room = local.room();
         int growth = room.getLength() - announcedLength;
-        List<EventId> tips = new ArrayList<>(
-                room.getChains().getTips().stream().map(Branch::getHeadId).toList());
+        List<EventId> tips = new ArrayList<>(listTips());
         // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.
         int maxCount = growth > 0 && lastAnnounceMillis != Scheduler.DISTANT_PAST ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
         announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
@@ -170,10 +190,21 @@ final class LinkAdvertiser {
                 .addMessage(
                         new Announce(roomId, tips, withChainLengths ? FetchTarget.listChainLengths(room) : List.of()),
                         maxDelayMillis);
-        announcedGrowth = growth;
-        announcedLength = room.getLength();
-        linkedLength = link.getMode() == LinkMode.NONE ? linkedLength : announcedLength;
+        recordAnnouncedLength();
         lastAnnounceMillis = now;
+    }
+
+    private void recordAnnouncedLength() {
+        int length = local.room().getLength();
+        announcedGrowth = length - announcedLength;
+        announcedLength = length;
+        linkedLength = link.getMode() == LinkMode.NONE ? linkedLength : length;
+    }
+
+    private List<EventId> listTips() {
+        return local.room().getChains().getTips().stream()
+                .map(Branch::getHeadId)
+                .toList();
     }
 
     /** Forgets what was sent, so that it is sent again. */

@@ -18,6 +18,8 @@ public final class LinkState {
     private final Peer peer;
     private final double jitter;
     private final RoomBudget budget = new RoomBudget();
+    private int rightsVersion = -1;
+    private boolean member;
     private boolean childAccepted;
     private LinkMode ownMode = LinkMode.NONE;
 
@@ -63,7 +65,7 @@ public final class LinkState {
 
     /** Returns the higher of the two sides' modes. That of a peer that is not a member counts for nothing. */
     public LinkMode getMode() {
-        return peerMode.compareTo(ownMode) > 0 && local.isMember(peer.getName()) ? peerMode : ownMode;
+        return peerMode.compareTo(ownMode) > 0 && isMember() ? peerMode : ownMode;
     }
 
     /** Returns whether the peer is this server's parent, or a child that it has accepted. */
@@ -93,6 +95,20 @@ public final class LinkState {
         return receivedPresence;
     }
 
+    /** Returns whether the peer has announced its tips at or after {@code millis}. */
+    public boolean hasAnnouncedSince(long millis) {
+        return announcedTips.getLastAnnouncedMillis() >= millis;
+    }
+
+    /** Returns whether the peer has a joined user in the room. */
+    boolean isMember() {
+        if (rightsVersion != local.rights().getVersion()) {
+            rightsVersion = local.rights().getVersion();
+            member = local.isMember(peer.getName());
+        }
+        return member;
+    }
+
     LinkMode getOwnMode() {
         return ownMode;
     }
@@ -116,7 +132,7 @@ public final class LinkState {
 
     /** A server that is joined knows the members, and believes no other peer. */
     boolean isCredible() {
-        return local.isMember(peer.getName()) || !local.isJoined();
+        return isMember() || !local.isJoined();
     }
 
     /** Adopts the peer's present connection, and forgets the reports of the former one. */

@@ -7,8 +7,6 @@ import org.dunmore.weft.federation.admission.TokenBucket;
  * a check by a few seconds, so a peer gains little by exhausting it.
  */
 final class LoadBudgets {
-    /** Without budget, a lazy link announces at this multiple of its interval. */
-    static final int SLOW_ANNOUNCE_FACTOR = 3;
 
     private static final long FETCH_DELAY_MILLIS = 5000;
 
@@ -17,14 +15,8 @@ final class LoadBudgets {
 
     final PackCompactor packCompactor = new PackCompactor();
 
-    private final TokenBucket announcements = new TokenBucket(10, 30);
-
     /** A stream is overtaken when a fetch went around a relay that was only slow. One that withholds causes none. */
     private final TokenBucket overtakenStreams = new TokenBucket(1 / 30.0, 3);
-
-    boolean tryAcquireAnnouncement(long now) {
-        return announcements.tryAcquire(now);
-    }
 
     void recordOvertakenStream(long now) {
         if (overtakenStreams.getAvailableMillis(now) < now + MAX_DEBT_MILLIS) {

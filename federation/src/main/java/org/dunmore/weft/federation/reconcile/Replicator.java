@@ -117,7 +117,7 @@ public final class Replicator {
     public long handleMessage(Connection connection, RoomMessage message) {
         RoomReplica replica = replicas.get(message.roomId());
         if (replica != null) {
-            return replica.getLink(connection.getPeer()).handleMessage(connection, message);
+            return replica.handleMessage(connection, message);
         }
         switch (message) {
             case Subscribe subscribe -> {

@@ -107,7 +107,7 @@ public final class RoomLink {
                 && !sender.isOpen()
                 && subscription.isIdle()
                 && state.announcedTips.isEmpty()
-                && local.isMember(peer.getName());
+                && state.isMember();
     }
 
     /** Brings the mode, subscription and announcements up to date, and returns when to call again. */
@@ -129,6 +129,16 @@ public final class RoomLink {
         return Math.min(nextMillis, sender.getDelayedStartMillis(now));
     }
 
+    private void recordTips(Connection source, Announce announce) {
+        long now = local.getNow();
+        // The first pack of a large gap may still be on its way.
+        boolean mayBeOverdue = !state.hasAnnouncedSince(source.getOpenedMillis())
+                && announce.chainLengths().isEmpty()
+                && !state.isEager();
+        state.announcedTips.recordTips(
+                announce.tips(), mayBeOverdue ? dissemination.getOverdueSinceMillis(peer, now) : now, now);
+    }
+
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection source, RoomMessage message) {
         Room room = local.room();
@@ -146,7 +156,7 @@ public final class RoomLink {
                 subscription.updateStream(source, local.getNow());
             }
             case Announce announce -> {
-                state.announcedTips.recordTips(announce.tips(), local.getNow());
+                recordTips(source, announce);
                 sender.removalNotice.recordTips(announce.tips());
                 if (!announce.chainLengths().isEmpty() && state.isCredible()) {
                     sender.recordChainLengths(announce);
@@ -154,7 +164,7 @@ public final class RoomLink {
                     timer.wakeSoon();
                     return (long) MESSAGE_COST + room.getChains().getOrigins().size();
                 }
-                if (local.isJoined() && local.isMember(peer.getName())) {
+                if (local.isJoined() && state.isMember()) {
                     // These tips cannot be overdue for a period, and an update visits every link of the room.
                     timer.wakeLater();
                     return MESSAGE_COST;
@@ -179,7 +189,7 @@ public final class RoomLink {
             }
             case Unsubscribe _ -> sender.closeOutbound();
             case HeadsRequest _ -> {
-                boolean permitted = local.isMember(peer.getName());
+                boolean permitted = state.isMember();
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
                 source.sendMessage(new Heads(roomId, heads));
                 return HeadsBuilder.estimateCost(room, heads);
@@ -190,7 +200,7 @@ public final class RoomLink {
             }
             case UnknownRoom _ -> {
                 subscription.cancelHeadsRequest();
-                if (local.isMember(peer.getName())) {
+                if (state.isMember()) {
                     advertiser.reset();
                     pausedUntilMillis = local.getNow() + UNKNOWN_ROOM_PAUSE_MILLIS;
                 }

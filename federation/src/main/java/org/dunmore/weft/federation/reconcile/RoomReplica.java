@@ -3,18 +3,22 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.fetch.SourceStatus;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.RoomMessage;
 
 /** Keeps one room in step with the other servers that are in it. */
 public final class RoomReplica {
@@ -45,6 +49,10 @@ public final class RoomReplica {
     private final RoomFetcher fetcher;
     private final Dissemination dissemination;
     private final Map<Peer, RoomLink> links = new LinkedHashMap<>();
+
+    /** The links that were not passive at their last update, or have had a message since. */
+    private final Set<RoomLink> activeLinks = new LinkedHashSet<>();
+
     private final LocalRoom local;
     private final UpdateTimer timer;
     private final OutboundStreams outboundStreams;
@@ -114,6 +122,11 @@ public final class RoomReplica {
                 : link.getState().getBudget().getSuspendedUntil();
     }
 
+    /** Returns each peer's latest demotion in any room. The rooms of this server share the map. */
+    public Map<Peer, Demotion> getLatestDemotions() {
+        return shared.latestDemotions;
+    }
+
     public Dissemination getDissemination() {
         return dissemination;
     }
@@ -178,12 +191,21 @@ public final class RoomReplica {
             link.resetConnection();
         }
         if (link != null || rights.isJoined(peer.getName())) {
+            linkIfConnected(peer);
+            dissemination.handleMemberChanged();
             if (peer.isUnreachable()) {
                 timer.wakeSoon();
             } else {
                 timer.wakeNow();
             }
         }
+    }
+
+    /** Handles a message about this room, and returns the cost. */
+    long handleMessage(Connection connection, RoomMessage message) {
+        RoomLink link = getLink(connection.getPeer());
+        activeLinks.add(link);
+        return link.handleMessage(connection, message);
     }
 
     /** Passes on what was appended since the last call. Returns false if the rights await a refresh by a later call. */
@@ -212,7 +234,7 @@ public final class RoomReplica {
         LinkSender sender = new LinkSender(
                 local, outboundStreams, peers.getSites(), new RemovalNotice(local, importer, peer.getName()));
         LinkState state = new LinkState(local, peer, scheduler.drawFraction(), sender);
-        LinkAdvertiser advertiser = new LinkAdvertiser(local, inboundStreams, dissemination, shared.loadBudgets, state);
+        LinkAdvertiser advertiser = new LinkAdvertiser(local, inboundStreams, state);
         Subscription subscription = new Subscription(local, timer, inboundStreams, advertiser, fetcher, state);
         return new RoomLink(local, timer, dissemination, state, advertiser, subscription);
     }
@@ -231,6 +253,7 @@ public final class RoomReplica {
                     .filter(name -> !name.equals(context.getServerName()))
                     .map(peers.getDirectory()::getPeer)
                     .toList();
+            members.forEach(this::linkIfConnected);
             timer.wakeSoon();
         }
         if (wasJoined != isJoined() && !firstRefresh) {
@@ -240,12 +263,13 @@ public final class RoomReplica {
         refreshBudget.recordRefreshCost(room.getWorkCount() - startWorkCount);
     }
 
-    private long updateDissemination(long now) {
-        for (Peer member : members) {
-            if (member.isConnected()) {
-                getLink(member);
-            }
+    private void linkIfConnected(Peer peer) {
+        if (peer.isConnected()) {
+            getLink(peer);
         }
+    }
+
+    private long updateDissemination(long now) {
         long nextMillis = Math.min(now + IDLE_INTERVAL_MILLIS, dissemination.updateLinks(now));
         timer.recordDisseminationUpdate(nextMillis, now);
         return nextMillis;
@@ -270,10 +294,7 @@ public final class RoomReplica {
         }
         boolean fullUpdate = now >= timer.getDisseminationDueMillis();
         long nextMillis = fullUpdate ? updateDissemination(now) : timer.getDisseminationDueMillis();
-        List<RoomLink> currentLinks = new ArrayList<>(links.values());
-        if (!fullUpdate) {
-            currentLinks.removeIf(RoomLink::isPassive);
-        }
+        List<RoomLink> currentLinks = new ArrayList<>(fullUpdate ? links.values() : activeLinks);
         boolean gapReported = isGapReported();
         if (fetcher.updateFetches(
                 currentLinks, scheduler.getLastStallEndMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
@@ -281,6 +302,11 @@ public final class RoomReplica {
         }
         for (RoomLink link : currentLinks) {
             nextMillis = Math.min(nextMillis, link.updateLink(now));
+            if (link.isPassive()) {
+                activeLinks.remove(link);
+            } else {
+                activeLinks.add(link);
+            }
         }
         timer.wakeAt(Math.max(nextMillis, now + 1));
     }

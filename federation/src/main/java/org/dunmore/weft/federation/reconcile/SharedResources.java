@@ -1,6 +1,9 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The caches, budgets and stream table that the rooms of one server share. */
@@ -14,6 +17,8 @@ final class SharedResources {
     final LoadBudgets loadBudgets = new LoadBudgets();
     final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
     final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
+
+    final Map<Peer, Demotion> latestDemotions = new HashMap<>();
 
     /** When a large pack with new events was last stored in any room. */
     long lastGapPackMillis = Scheduler.DISTANT_PAST;

@@ -10,14 +10,16 @@ final class UpdateTimer {
 
     private static final long ACTIVE_DISSEMINATION_INTERVAL_MILLIS = 2000;
     private static final long COALESCE_MILLIS = 20;
-    private static final long APPEND_COALESCE_MILLIS = 250;
+    private static final long TICK_MILLIS = 250;
 
+    private final Scheduler scheduler;
     private final Alarm alarm;
 
     /** New events and announcements do not change the tree, so their updates leave it alone until then. */
     private long disseminationDueMillis;
 
     UpdateTimer(Scheduler scheduler, Runnable update) {
+        this.scheduler = scheduler;
         alarm = new Alarm(scheduler, update);
     }
 
@@ -32,11 +34,16 @@ final class UpdateTimer {
     }
 
     void wakeLater() {
-        alarm.wakeAfter(2 * APPEND_COALESCE_MILLIS);
+        wakeAtTick(2);
     }
 
     void wakeAfterAppend() {
-        alarm.wakeAfter(APPEND_COALESCE_MILLIS);
+        wakeAtTick(1);
+    }
+
+    /** All rooms of a server share the ticks, so their updates run in one pass and their announcements share packets. */
+    private void wakeAtTick(int tickCount) {
+        alarm.wakeAt((Math.floorDiv(scheduler.getNow(), TICK_MILLIS) + tickCount) * TICK_MILLIS);
     }
 
     void wakeAt(long timeMillis) {

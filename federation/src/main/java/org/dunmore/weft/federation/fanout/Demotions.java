@@ -1,0 +1,50 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Demotion;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+
+/** The members that one room does not rely on as relays. They rank behind all other candidates. */
+final class Demotions {
+
+    private final RoomReplica replica;
+    private final PeerManager peers;
+    private final Map<Peer, Demotion> roomDemotions = new HashMap<>();
+
+    Demotions(RoomReplica replica, PeerManager peers) {
+        this.replica = replica;
+        this.peers = peers;
+    }
+
+    /** Demotes {@code parent} in this room, for twice as long as the last time. */
+    void demoteInRoom(Peer parent, long now) {
+        roomDemotions
+                .computeIfAbsent(
+                        parent, _ -> new Demotion(replica.getLink(parent).getState()))
+                .startDemotion(now);
+    }
+
+    /** Also demotes {@code parent} in the other rooms, except in a heal, when honest relays are late too. */
+    void demoteInAllRooms(Peer parent, long now) {
+        demoteInRoom(parent, now);
+        if (!peers.isHealing()) {
+            replica.getLatestDemotions().put(parent, roomDemotions.get(parent));
+        }
+    }
+
+    boolean wasDemoted(Peer peer) {
+        return roomDemotions.containsKey(peer);
+    }
+
+    boolean isDemoted(Peer peer, long now) {
+        Demotion inRoom = roomDemotions.get(peer);
+        Demotion latest = replica.getLatestDemotions().get(peer);
+        return peer.isOnProbation(now)
+                || replica.isSuspended(peer)
+                || (inRoom != null && inRoom.isActive(now))
+                || (latest != null && latest.appliesToAllRooms(now));
+    }
+}

@@ -1,0 +1,200 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the one edge on which a room's tree crosses a healed cut. The first two members of each side each keep a lazy
+ * link to a member that has returned. That link is urgent only if no event of the returned members has arrived.
+ */
+final class HealCheck {
+    private static final int CHECKERS_PER_SIDE = 2;
+
+    /** How long the link stays lazy. It is P4's bound. */
+    private static final long DURATION_MILLIS = 60_000;
+
+    /** The connections of lazy links outlast a shorter absence. Returns within this time belong to one heal. */
+    private static final long MIN_ABSENCE_MILLIS = 5000;
+
+    private final RoomReplica replica;
+    private final ConnectionPlanner planner;
+    private final RoomTopology topology;
+    private final Demotions demotions;
+    private final boolean metered;
+    private final Set<String> returnedNames = new HashSet<>();
+
+    /** The former targets that failed, or announced nothing. */
+    private final Set<Peer> rejectedTargets = new HashSet<>();
+
+    private Map<Peer, PresenceMap.Absence> absences = Map.of();
+    private long startMillis = Scheduler.DISTANT_PAST;
+    private int lengthBeforeHeal;
+    private @Nullable Peer target;
+    private long targetSinceMillis;
+
+    // Events can arrive before the report that their origin has returned, so the heal starts at an earlier length.
+    private int olderLength;
+    private int newerLength;
+    private long lengthSampleMillis = Scheduler.DISTANT_PAST;
+
+    HealCheck(
+            RoomReplica replica,
+            ConnectionPlanner planner,
+            RoomTopology topology,
+            Demotions demotions,
+            boolean metered) {
+        this.replica = replica;
+        this.planner = planner;
+        this.topology = topology;
+        this.demotions = demotions;
+        this.metered = metered;
+    }
+
+    /** Returns the returned member to which this server keeps a lazy link. */
+    @Nullable
+    Peer getTarget() {
+        return target;
+    }
+
+    /** Returns whether members were absent at the last update, or a check is running. */
+    boolean isPending() {
+        return target != null || !absences.isEmpty();
+    }
+
+    /** Returns since when the tree has claimed to reach {@code peer} without delivering its side's events, or {@code now}. */
+    long getOverdueSinceMillis(Peer peer, long now) {
+        return now - startMillis <= DURATION_MILLIS
+                        && hasReturned(peer)
+                        && !replica.isGapReported()
+                        && !hasStoredReturnedEvent()
+                ? startMillis
+                : now;
+    }
+
+    void updateCheck(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
+        recordReturns(currentAbsences, now);
+        if (now - startMillis > DURATION_MILLIS) {
+            target = null;
+            return;
+        }
+        List<Peer> higherMembers = topology.getRanking().listMembersAboveSelf().stream()
+                .filter(member -> !absences.containsKey(member) && !demotions.isDemoted(member, now))
+                .toList();
+        if (higherMembers.stream().filter(member -> !hasReturned(member)).count() >= CHECKERS_PER_SIDE) {
+            target = null;
+            return;
+        }
+        if (target != null && hasFailed(target, now)) {
+            rejectedTargets.add(target);
+        }
+        if (target == null || !target.isConnected() || !isEligible(target, now)) {
+            selectTarget(now);
+        }
+        if (target != null) {
+            // The side without the root dials first, and its connections usually serve the other side's checks too.
+            int turn = !higherMembers.isEmpty() && hasReturned(higherMembers.getFirst()) ? 1 : 2;
+            requestLink(target, turn, now);
+        }
+    }
+
+    private void recordReturns(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
+        if (!currentAbsences.equals(absences)) {
+            absences.forEach((member, absence) -> {
+                if (!currentAbsences.containsKey(member) && now - absence.sinceMillis() >= MIN_ABSENCE_MILLIS) {
+                    recordReturn(member, now);
+                }
+            });
+        }
+        absences = currentAbsences;
+        if (now - lengthSampleMillis >= MIN_ABSENCE_MILLIS / 3) {
+            lengthSampleMillis = now;
+            olderLength = newerLength;
+            newerLength = replica.getRoom().getLength();
+        }
+    }
+
+    private void recordReturn(Peer member, long now) {
+        if (now - startMillis > MIN_ABSENCE_MILLIS) {
+            startMillis = now;
+            lengthBeforeHeal = olderLength;
+            returnedNames.clear();
+            rejectedTargets.clear();
+            target = null;
+        }
+        returnedNames.add(member.getName());
+    }
+
+    private boolean hasReturned(Peer member) {
+        return returnedNames.contains(member.getName());
+    }
+
+    private boolean hasFailed(Peer peer, long now) {
+        Connection connection = peer.getConnection();
+        if (connection == null) {
+            return peer.getLastFailedAttemptMillis() >= targetSinceMillis + peer.getPeriodMillis();
+        }
+        return now - Math.max(targetSinceMillis, connection.getOpenedMillis()) > peer.getPeriodMillis()
+                && !replica.getLink(peer).getState().hasAnnouncedSince(connection.getOpenedMillis());
+    }
+
+    private boolean isEligible(Peer member, long now) {
+        return hasReturned(member)
+                && !absences.containsKey(member)
+                && !rejectedTargets.contains(member)
+                && !demotions.isDemoted(member, now)
+                && getLinkMode(member) != LinkMode.EAGER;
+    }
+
+    private LinkMode getLinkMode(Peer member) {
+        return member.isConnected() ? replica.getLink(member).getState().getMode() : LinkMode.NONE;
+    }
+
+    /** Prefers an existing lazy link, then an existing connection, and then the highest rank. */
+    private void selectTarget(long now) {
+        Peer selected = topology.getRanking().getRankedMembers().stream()
+                .filter(member -> isEligible(member, now))
+                .min(Comparator.comparing((Peer member) -> getLinkMode(member) != LinkMode.LAZY)
+                        .thenComparing(member -> !member.isConnected()))
+                .orElse(null);
+        if (!Objects.equals(selected, target)) {
+            target = selected;
+            targetSinceMillis = now;
+        }
+    }
+
+    private void requestLink(Peer peer, int turn, long now) {
+        boolean urgent = !peer.isConnected()
+                && !metered
+                && !peer.isMetered()
+                && now - startMillis >= turn * peer.getPeriodMillis()
+                && !hasStoredReturnedEvent();
+        planner.requestConnection(peer, urgent ? DialPriority.REQUIRED : DialPriority.FIRST_LAZY);
+        if (peer.isUnreachable() && peer.getLastFailedAttemptMillis() < startMillis) {
+            // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
+            planner.requestProbe(peer, DialPriority.REQUIRED);
+        }
+    }
+
+    /** A tree neighbor's own events do not show that it relays those of others. */
+    private boolean hasStoredReturnedEvent() {
+        Set<String> relayedNames = new HashSet<>(returnedNames);
+        replica.getLinks().stream()
+                .filter(link -> link.getState().isEager())
+                .forEach(link -> relayedNames.remove(link.getPeer().getName()));
+        return replica.getRoom().getChains().getOrigins().stream()
+                .anyMatch(origin -> origin.getLatestBranch().getHeadPosition() >= lengthBeforeHeal
+                        && relayedNames.contains(origin.getCertificate().name()));
+    }
+}

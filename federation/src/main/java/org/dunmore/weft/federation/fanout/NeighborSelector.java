@@ -1,0 +1,135 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.dunmore.weft.federation.fetch.GapSize;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.jspecify.annotations.Nullable;
+
+/** Orders the members that rank above this server by preference, and requests connections to the first three. */
+final class NeighborSelector {
+    private static final int NEIGHBOR_COUNT = 3;
+    private static final int MAX_PARALLEL_PROBES = 4;
+
+    private final RoomReplica replica;
+    private final PeerManager peers;
+    private final ConnectionPlanner planner;
+    private final RoomTopology topology;
+    private final Demotions demotions;
+    private List<Peer> usableCandidates = List.of();
+    private List<Peer> neighbors = List.of();
+    private boolean distancesPending;
+    private DialPriority lazyPriority = DialPriority.FIRST_LAZY;
+
+    /** The room's length at the last update that had a parent, or else at the first update. */
+    private int lengthWithParent = Integer.MAX_VALUE;
+
+    NeighborSelector(RoomReplica replica, PeerManager peers, RoomTopology topology, Demotions demotions) {
+        this.replica = replica;
+        this.peers = peers;
+        this.topology = topology;
+        this.demotions = demotions;
+        planner = peers.getPlanner();
+    }
+
+    /** Returns the first three of {@link #getUsableCandidates}. */
+    List<Peer> getNeighbors() {
+        return neighbors;
+    }
+
+    /** Returns the reachable candidates in order of preference. The search ends with the third in this site. */
+    List<Peer> getUsableCandidates() {
+        return usableCandidates;
+    }
+
+    /** Returns whether a candidate in this site exists, or may exist because its distance is unknown. */
+    boolean mayHaveLocalCandidate() {
+        return distancesPending || !neighbors.stream().allMatch(Peer::isShared);
+    }
+
+    /** Returns whether every neighbor is connected and {@code parent} is the preferred one. */
+    boolean isSettled(@Nullable Peer parent) {
+        return neighbors.stream().allMatch(Peer::isConnected)
+                && (neighbors.isEmpty() || neighbors.getFirst().equals(parent))
+                && neighbors.size()
+                        == Math.min(NEIGHBOR_COUNT, topology.getCandidates().size());
+    }
+
+    /** Updates the neighbors, and probes the candidates that could be better. */
+    void selectNeighbors(@Nullable Peer parent, boolean skipsOverdue, long now) {
+        lazyPriority =
+                neighbors.stream().anyMatch(peer -> peer.isConnected() && peer.isShared() && !peer.equals(parent))
+                        ? DialPriority.LAZY
+                        : DialPriority.FIRST_LAZY;
+        List<Peer> usable = new ArrayList<>();
+        List<Peer> failed = new ArrayList<>();
+        int nearCount = 0;
+        int probeCount = 0;
+        for (Peer candidate : topology.getCandidates()) {
+            if (nearCount == NEIGHBOR_COUNT || probeCount == MAX_PARALLEL_PROBES) {
+                break;
+            }
+            if (candidate.isUnreachable()) {
+                failed.add(candidate);
+            } else if (candidate.getDistanceClass() < 0) {
+                planner.requestProbe(candidate, DialPriority.REQUIRED);
+                probeCount++;
+            } else if (!replica.isSuspended(candidate) && !(skipsOverdue && candidate.isOverdue())) {
+                usable.add(candidate);
+                nearCount += candidate.isShared() || demotions.isDemoted(candidate, now) ? 0 : 1;
+            }
+        }
+        distancesPending = probeCount > 0;
+        boolean orphaned = usable.stream().allMatch(peer -> demotions.isDemoted(peer, now));
+        DialPriority parentPriority = getParentPriority();
+        for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
+            // The top server of a site must find a candidate in it before a gap starts to cross from another site.
+            boolean likelyParent = orphaned
+                    ? topology.getRankInSite(candidate) < RoomTopology.GATEWAY_COUNT
+                    : nearCount == 0 && candidate.getDistanceClass() == 0;
+            planner.requestProbe(candidate, likelyParent ? parentPriority : lazyPriority);
+        }
+        // In a heal, working links between sites are not exchanged for new ones, whose handshakes would delay the gaps.
+        boolean keepsLinks = parent != null && peers.isHealing();
+        usable.sort(Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
+                .thenComparing(Peer::isShared)
+                .thenComparing(peer -> keepsLinks
+                        && peer.isShared()
+                        && !peer.equals(parent)
+                        && !(peer.isConnected() && neighbors.contains(peer)))
+                .thenComparingInt(topology::getRankInSite)
+                .thenComparingInt(this::getPathCost));
+        usableCandidates = usable;
+        neighbors = usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
+    }
+
+    /** Requests the lazy links, which check {@code parent}. A server without one first dials its next parent. */
+    void requestLazyLinks(@Nullable Peer parent) {
+        int length = replica.getRoom().getLength();
+        lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
+        for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
+            planner.requestConnection(neighbor, lazyPriority);
+            if (!neighbor.isConnected() && neighbor.isOverWan()) {
+                // Every room gets its first lazy link before any gets a second.
+                break;
+            }
+        }
+    }
+
+    /** Nearly every server is the top member of some small room, so those need a large gap for the highest priority. */
+    DialPriority getParentPriority() {
+        return topology.isLargeRoom() || GapSize.isLarge(replica.getRoom(), lengthWithParent)
+                ? DialPriority.GAP
+                : DialPriority.REQUIRED;
+    }
+
+    /** Orders paths by their measured capacity, and then by their round trip. */
+    int getPathCost(Peer peer) {
+        return peer.isShared() ? Byte.MAX_VALUE * peers.getSites().getCapacityClass(peer) + peer.getDistanceClass() : 0;
+    }
+}

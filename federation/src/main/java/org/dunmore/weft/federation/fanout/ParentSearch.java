@@ -1,0 +1,148 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a parent for a server that has none, or whose parent has fallen silent. */
+final class ParentSearch {
+    static final long POLL_MILLIS = 250;
+
+    /** How long a server without a parent waits for one candidate before it also tries the next. */
+    private static final long CANDIDATE_TIMEOUT_MILLIS = 700;
+
+    private static final int MAX_FAILOVER_DIALS = 6;
+
+    private final RoomReplica replica;
+    private final ConnectionPlanner planner;
+    private final RoomTopology topology;
+    private final NeighborSelector selector;
+    private final Demotions demotions;
+
+    /** The candidates being connected to while there is no parent, and when the last was added. */
+    private final List<Peer> connecting = new ArrayList<>();
+
+    private long connectingSinceMillis;
+    private long startMillis = Scheduler.NEVER;
+
+    ParentSearch(
+            RoomReplica replica,
+            ConnectionPlanner planner,
+            RoomTopology topology,
+            NeighborSelector selector,
+            Demotions demotions) {
+        this.replica = replica;
+        this.planner = planner;
+        this.topology = topology;
+        this.selector = selector;
+        this.demotions = demotions;
+    }
+
+    /** Returns whether bytes from {@code peer} arrived after {@code millis}, or so shortly before that no cut lies between. */
+    static boolean wasAliveAt(Peer peer, long millis) {
+        Connection connection = peer.getConnection();
+        return connection != null && connection.wasHeardSince(millis - 2 * POLL_MILLIS);
+    }
+
+    /** A pong does not wake the room, so a new search is polled often. */
+    long getNextPollMillis(long now) {
+        return now + Math.clamp((now - startMillis) / 2, POLL_MILLIS / 16, POLL_MILLIS);
+    }
+
+    void endSearch() {
+        connecting.clear();
+        startMillis = Scheduler.NEVER;
+    }
+
+    /** Returns a connected candidate, or else dials the next one. Those in this site get the first 700 ms. */
+    @Nullable
+    Peer findParent(long now) {
+        startMillis = Math.min(startMillis, now);
+        connecting.removeIf(peer -> peer.isUnreachable()
+                || replica.isSuspended(peer)
+                || !topology.getRanking().ranksAboveSelf(peer));
+        boolean overdue = !connecting.isEmpty()
+                && now - connectingSinceMillis
+                        > CANDIDATE_TIMEOUT_MILLIS + 4L * connecting.getLast().getRoundTripMillis();
+        boolean farAllowed = overdue || connecting.size() > 1 || !selector.mayHaveLocalCandidate();
+        for (Peer peer : Stream.concat(selector.getNeighbors().stream(), connecting.stream())
+                .toList()) {
+            if (peer.isConnected()
+                    && !peer.isOverdue()
+                    && !awaitsTopOfSite(peer, now)
+                    && (!peer.isShared() || farAllowed || connecting.contains(peer))) {
+                return peer;
+            }
+        }
+        for (Peer neighbor : selector.getNeighbors()) {
+            // A handshake with a near peer costs little, and after a cut any of them may be gone.
+            if (!connecting.contains(neighbor)
+                    && (!neighbor.isShared() || (farAllowed && (connecting.isEmpty() || overdue)))) {
+                connecting.add(neighbor);
+                connectingSinceMillis = now;
+                overdue = false;
+            }
+        }
+        connecting.forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
+        return null;
+    }
+
+    /**
+     * Returns a replacement for {@code silentParent}. The cut that silenced it may have taken any other candidate, so
+     * all are pinged at once and the first to respond is taken.
+     */
+    @Nullable
+    Peer findSuccessor(Peer silentParent, long now) {
+        startMillis = Math.min(startMillis, now);
+        boolean farAllowed = !selector.mayHaveLocalCandidate()
+                || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS);
+        List<Peer> options = Stream.concat(
+                        topology.getCandidates().stream().filter(peer -> peer.getDistanceClass() == 0),
+                        selector.getUsableCandidates().stream()
+                                .filter(peer -> farAllowed && peer.isShared())
+                                .filter(peer -> topology.getRankInSite(peer) < RoomTopology.GATEWAY_COUNT
+                                        || selector.getNeighbors().contains(peer)))
+                .filter(peer -> !peer.equals(silentParent)
+                        && !peer.isUnreachable()
+                        && !peer.isOverdue()
+                        && !demotions.isDemoted(peer, now))
+                .toList();
+        for (Peer option : options) {
+            if (wasAliveAt(option, now)) {
+                return option;
+            }
+            Connection connection = option.getConnection();
+            if (connection != null) {
+                connection.checkAlive(POLL_MILLIS);
+            }
+        }
+        // Most cuts separate whole sites.
+        List<Peer> likelyOptions = options.stream()
+                .filter(peer -> !peer.isShared() || !peer.getSite().equals(silentParent.getSite()))
+                .toList();
+        for (Peer option : likelyOptions) {
+            // Between sites, a subscription that does not wait for the pong saves a round trip.
+            if (option.isShared() && option.isConnected() && silentParent.isOverdue()) {
+                return option;
+            }
+        }
+        likelyOptions.stream()
+                .limit(MAX_FAILOVER_DIALS)
+                .forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
+        return null;
+    }
+
+    /** Only the top member of a site knows which of the site's links are in use, so it gets time to answer too. */
+    private boolean awaitsTopOfSite(Peer peer, long now) {
+        return selector.getParentPriority() == DialPriority.GAP
+                && topology.getRankInSite(peer) > 0
+                && now - peer.getRecoveredMillis() < peer.getPeriodMillis();
+    }
+}

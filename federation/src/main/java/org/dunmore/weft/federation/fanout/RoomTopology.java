@@ -1,0 +1,115 @@
+package org.dunmore.weft.federation.fanout;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** A room's members by rank and by site, and this server's position among them. It is recomputed after a change. */
+final class RoomTopology {
+    /** A room with this many other servers is large. Only the top members of its sites link to other sites. */
+    static final int LARGE_ROOM_SIZE = 16;
+
+    /** The number of top members of each site that link to other sites. */
+    static final int GATEWAY_COUNT = 3;
+
+    /** Names of sites without labels change, and demotions expire, without a notification. */
+    private static final long MAX_AGE_MILLIS = 4000;
+
+    private final RoomReplica replica;
+    private final Directory directory;
+    private final Peer self;
+    private final Demotions demotions;
+    private final Map<Peer, Integer> ranksInSite = new HashMap<>();
+    private List<Peer> members = List.of();
+    private int directoryVersion = -1;
+    private long updatedMillis = Scheduler.DISTANT_PAST;
+    private MemberRanking ranking;
+    private List<Peer> candidates = List.of();
+    private int idealParentIndex = -1;
+    private List<List<Peer>> remoteSites = List.of();
+    private int siteRank;
+
+    RoomTopology(RoomReplica replica, Directory directory, Peer self, Demotions demotions) {
+        this.replica = replica;
+        this.directory = directory;
+        this.self = self;
+        this.demotions = demotions;
+        ranking = new MemberRanking(replica.getRoom().getId(), self, members);
+    }
+
+    /** Records that a member's reachability, distance or demotion has changed. */
+    void markStale() {
+        updatedMillis = Scheduler.DISTANT_PAST;
+    }
+
+    void updateTopology(PresenceMap presence, long now) {
+        if (!members.equals(replica.getMembers()) || directoryVersion != directory.getVersion()) {
+            members = replica.getMembers();
+            directoryVersion = directory.getVersion();
+            ranking = new MemberRanking(replica.getRoom().getId(), self, members);
+            idealParentIndex = -1;
+        } else if (now - updatedMillis < MAX_AGE_MILLIS) {
+            return;
+        }
+        updatedMillis = now;
+        int index = ranking.findIdealParentIndex(peer -> isAtOwnSite(peer) && !presence.isCutOff(peer, now));
+        if (index != idealParentIndex) {
+            idealParentIndex = index;
+            candidates = ranking.listParentCandidates(index);
+        }
+        siteRank = (int) candidates.stream()
+                .filter(peer -> !peer.isShared()
+                        && !peer.isUnreachable()
+                        && !peer.isOverdue()
+                        && !demotions.isDemoted(peer, now))
+                .count();
+        remoteSites = mayLinkToOtherSites() ? RemoteSites.groupMembers(ranking.getRankedMembers()) : List.of();
+        ranksInSite.clear();
+        for (List<Peer> site : remoteSites) {
+            for (int rank = 1; rank < site.size(); rank++) {
+                ranksInSite.put(site.get(rank), rank);
+            }
+        }
+    }
+
+    MemberRanking getRanking() {
+        return ranking;
+    }
+
+    /** Returns the members that rank above this server, in the order of {@link MemberRanking#listParentCandidates}. */
+    List<Peer> getCandidates() {
+        return candidates;
+    }
+
+    /** Returns the members of each other site by rank. It is empty unless this server may link to other sites. */
+    List<List<Peer>> getRemoteSites() {
+        return remoteSites;
+    }
+
+    /** Returns how many reachable members of this server's site rank above it and are not demoted. */
+    int getSiteRank() {
+        return siteRank;
+    }
+
+    /** Returns how many members of its own site rank above {@code peer}, or 0 if it is not at another site. */
+    int getRankInSite(Peer peer) {
+        return ranksInSite.getOrDefault(peer, 0);
+    }
+
+    boolean isLargeRoom() {
+        return members.size() >= LARGE_ROOM_SIZE;
+    }
+
+    boolean mayLinkToOtherSites() {
+        return siteRank < GATEWAY_COUNT || !isLargeRoom();
+    }
+
+    /** Only labels count, because the members must agree on the result and each has measured different distances. */
+    private boolean isAtOwnSite(Peer peer) {
+        return peer.getSiteLabel().equals(self.getSiteLabel());
+    }
+}

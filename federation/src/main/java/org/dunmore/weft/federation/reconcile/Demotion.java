@@ -1,0 +1,39 @@
+package org.dunmore.weft.federation.reconcile;
+
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.peer.Peer;
+
+/** The time for which a room does not rely on a former parent, because another neighbor has overtaken it. */
+public final class Demotion {
+    private static final long MIN_DURATION_MILLIS = 30_000;
+    private static final long MAX_DURATION_MILLIS = 3_600_000;
+
+    private final LinkState link;
+    private final Backoff backoff = new Backoff(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
+    private long startMillis;
+    private long deliveredEventCount;
+
+    public Demotion(LinkState link) {
+        this.link = link;
+    }
+
+    /** Starts the demotion, for twice as long as the last time. */
+    public void startDemotion(long now) {
+        backoff.recordFailure(now);
+        startMillis = now;
+        deliveredEventCount = link.getPeer().getDeliveredEventCount();
+    }
+
+    /** A peer that has not even announced its tips since the start still withholds. */
+    public boolean isActive(long now) {
+        return now < backoff.getEndMillis() || !link.hasAnnouncedSince(startMillis);
+    }
+
+    /** An honest relay below a hostile one is overtaken too, but it keeps delivering other events. */
+    public boolean appliesToAllRooms(long now) {
+        Peer peer = link.getPeer();
+        return peer.getDeliveredEventCount() == deliveredEventCount
+                && now - startMillis > peer.getPeriodMillis()
+                && isActive(now);
+    }
+}
