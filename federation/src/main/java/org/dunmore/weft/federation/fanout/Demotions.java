@@ -10,7 +10,10 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 /** The members that one room does not rely on as relays. They rank behind all other candidates. */
 final class Demotions {
 
-    private final RoomReplica replica;
+    /** A peer counts as demoted for this long after a suspension in the room. */
+private static final long PROBATION_MILLIS = 300_000;
+
+private final RoomReplica replica;
     private final PeerManager peers;
     private final Map<Peer, Demotion> roomDemotions = new HashMap<>();
 
@@ -43,7 +46,7 @@ final class Demotions {
         Demotion inRoom = roomDemotions.get(peer);
         Demotion latest = replica.getLatestDemotions().get(peer);
         return peer.isOnProbation(now)
-                || replica.isSuspended(peer)
+                || now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
                 || (inRoom != null && inRoom.isActive(now))
                 || (latest != null && latest.appliesToAllRooms(now));
     }

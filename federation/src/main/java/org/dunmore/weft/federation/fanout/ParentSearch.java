@@ -99,10 +99,10 @@ final class ParentSearch {
      * all are pinged at once and the first to respond is taken.
      */
     @Nullable
-    Peer findSuccessor(Peer silentParent, long now) {
+    Peer findSuccessor(Peer silentParent, boolean localOnly, long now) {
         startMillis = Math.min(startMillis, now);
-        boolean farAllowed = !selector.mayHaveLocalCandidate()
-                || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS);
+        boolean farAllowed = !localOnly && (!selector.mayHaveLocalCandidate()
+                || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS));
         List<Peer> options = Stream.concat(
                         topology.getCandidates().stream().filter(peer -> peer.getDistanceClass() == 0),
                         selector.getUsableCandidates().stream()

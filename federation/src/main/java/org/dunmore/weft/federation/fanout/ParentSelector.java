@@ -62,7 +62,7 @@ final class ParentSelector {
         selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent()), now);
         Peer successor = parent == null
                 ? search.findParent(now)
-                : silent ? search.findSuccessor(parent, now) : findBetterParent(parent, now);
+                : silent ? search.findSuccessor(parent, peers.isHealing(), now) : findBetterParent(parent, now);
         if (successor != null) {
             if (parent != null && parent.isOverdue()) {
                 lastSilentParent = parent;
@@ -121,9 +121,12 @@ final class ParentSelector {
                 && mayReplaceSilentParent();
     }
 
-    /** In a heal a silent parent may only be busy. It stays the parent, and the fetch scheduler goes around it. */
+    /**
+     * In a heal a silent parent may only be busy, or behind a full link. It stays the parent, and the fetch scheduler goes
+     * around it. Only within a site is a replacement cheap enough for the rooms that have no gap.
+     */
     private boolean mayReplaceSilentParent() {
-        return !replica.isGapReported() && !peers.isHealing();
+        return !replica.isGapReported() && (!peers.isHealing() || (parent != null && !parent.isShared()));
     }
 
     private @Nullable Peer findBetterParent(Peer current, long now) {

@@ -7,10 +7,12 @@ import org.dunmore.weft.federation.peer.Peer;
 public final class Demotion {
     private static final long MIN_DURATION_MILLIS = 30_000;
     private static final long MAX_DURATION_MILLIS = 3_600_000;
+private static final long MAX_FAILURE_DELAY_MILLIS = 3000;
 
     private final LinkState link;
     private final Backoff backoff = new Backoff(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
-    private long startMillis;
+    private int offenseCount;
+private long startMillis;
     private long deliveredEventCount;
 
     public Demotion(LinkState link) {
@@ -20,13 +22,17 @@ public final class Demotion {
     /** Starts the demotion, for twice as long as the last time. */
     public void startDemotion(long now) {
         backoff.recordFailure(now);
-        startMillis = now;
+        offenseCount++;
+startMillis = now;
         deliveredEventCount = link.getPeer().getDeliveredEventCount();
     }
 
     /** A peer that has not even announced its tips since the start still withholds. */
     public boolean isActive(long now) {
-        return now < backoff.getEndMillis() || !link.hasAnnouncedSince(startMillis);
+        // A parent that fails soon afterwards was cut off. A hostile one can feign that, so it is excused once.
+        long failureDelayMillis = link.getPeer().getUnreachableSinceMillis() - startMillis;
+        boolean excused = offenseCount == 1 && failureDelayMillis >= 0 && failureDelayMillis < MAX_FAILURE_DELAY_MILLIS;
+        return !excused && (now < backoff.getEndMillis() || !link.hasAnnouncedSince(startMillis));
     }
 
     /** An honest relay below a hostile one is overtaken too, but it keeps delivering other events. */
