@@ -11,9 +11,9 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 final class Demotions {
 
     /** A peer counts as demoted for this long after a suspension in the room. */
-private static final long PROBATION_MILLIS = 300_000;
+    private static final long PROBATION_MILLIS = 300_000;
 
-private final RoomReplica replica;
+    private final RoomReplica replica;
     private final PeerManager peers;
     private final Map<Peer, Demotion> roomDemotions = new HashMap<>();
 

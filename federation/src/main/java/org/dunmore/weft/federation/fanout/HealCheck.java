@@ -68,11 +68,6 @@ final class HealCheck {
         return target;
     }
 
-    /** Returns whether members were absent at the last update, or a check is running. */
-    boolean isPending() {
-        return target != null || !absences.isEmpty();
-    }
-
     /** Returns since when the tree has claimed to reach {@code peer} without delivering its side's events, or {@code now}. */
     long getOverdueSinceMillis(Peer peer, long now) {
         return now - startMillis <= DURATION_MILLIS
@@ -83,18 +78,19 @@ final class HealCheck {
                 : now;
     }
 
-    void updateCheck(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
+    /** Updates the target and requests its link. Returns when to call again. */
+    long updateCheck(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
         recordReturns(currentAbsences, now);
         if (now - startMillis > DURATION_MILLIS) {
             target = null;
-            return;
+            return Scheduler.NEVER;
         }
         List<Peer> higherMembers = topology.getRanking().listMembersAboveSelf().stream()
                 .filter(member -> !absences.containsKey(member) && !demotions.isDemoted(member, now))
                 .toList();
         if (higherMembers.stream().filter(member -> !hasReturned(member)).count() >= CHECKERS_PER_SIDE) {
             target = null;
-            return;
+            return Scheduler.NEVER;
         }
         if (target != null && hasFailed(target, now)) {
             rejectedTargets.add(target);
@@ -102,11 +98,9 @@ final class HealCheck {
         if (target == null || !target.isConnected() || !isEligible(target, now)) {
             selectTarget(now);
         }
-        if (target != null) {
-            // The side without the root dials first, and its connections usually serve the other side's checks too.
-            int turn = !higherMembers.isEmpty() && hasReturned(higherMembers.getFirst()) ? 1 : 2;
-            requestLink(target, turn, now);
-        }
+        // The side without the root dials first, and its connections usually serve the other side's checks too.
+        int turn = !higherMembers.isEmpty() && hasReturned(higherMembers.getFirst()) ? 1 : 2;
+        return target == null ? Scheduler.NEVER : requestLink(target, turn, now);
     }
 
     private void recordReturns(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
@@ -174,17 +168,16 @@ final class HealCheck {
         }
     }
 
-    private void requestLink(Peer peer, int turn, long now) {
-        boolean urgent = !peer.isConnected()
-                && !metered
-                && !peer.isMetered()
-                && now - startMillis >= turn * peer.getPeriodMillis()
-                && !hasStoredReturnedEvent();
+    private long requestLink(Peer peer, int turn, long now) {
+        long turnMillis = startMillis + turn * peer.getPeriodMillis();
+        boolean urgent =
+                !peer.isConnected() && !metered && !peer.isMetered() && now >= turnMillis && !hasStoredReturnedEvent();
         planner.requestConnection(peer, urgent ? DialPriority.REQUIRED : DialPriority.FIRST_LAZY);
         if (peer.isUnreachable() && peer.getLastFailedAttemptMillis() < startMillis) {
             // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
             planner.requestProbe(peer, DialPriority.REQUIRED);
         }
+        return Math.min(now < turnMillis ? turnMillis : Scheduler.NEVER, now + ConnectionPlanner.LEASE_MILLIS / 2);
     }
 
     /** A tree neighbor's own events do not show that it relays those of others. */

@@ -53,7 +53,8 @@ final class ParentSearch {
 
     /** A pong does not wake the room, so a new search is polled often. */
     long getNextPollMillis(long now) {
-        return now + Math.clamp((now - startMillis) / 2, POLL_MILLIS / 16, POLL_MILLIS);
+        long maxMillis = connecting.isEmpty() ? ConnectionPlanner.LEASE_MILLIS / 2 : POLL_MILLIS;
+        return now + Math.clamp((now - startMillis) / 4, POLL_MILLIS / 16, maxMillis);
     }
 
     void endSearch() {
@@ -101,8 +102,9 @@ final class ParentSearch {
     @Nullable
     Peer findSuccessor(Peer silentParent, boolean localOnly, long now) {
         startMillis = Math.min(startMillis, now);
-        boolean farAllowed = !localOnly && (!selector.mayHaveLocalCandidate()
-                || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS));
+        boolean farAllowed = !localOnly
+                && (!selector.mayHaveLocalCandidate()
+                        || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS));
         List<Peer> options = Stream.concat(
                         topology.getCandidates().stream().filter(peer -> peer.getDistanceClass() == 0),
                         selector.getUsableCandidates().stream()

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.fanout;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.Peer;
@@ -65,13 +66,15 @@ public final class TreeDissemination implements Dissemination {
                 replica.isLargeGapPending(),
                 now);
         nextMillis = Math.min(nextMillis, bridgeFinder.updateBridge(now));
-        healCheck.updateCheck(presence.getAbsences(), now);
         setLinkModes(now);
         nextMillis = Math.min(nextMillis, presence.updateReports(now));
-        return contactsLinked
-                        || healCheck.isPending()
-                        || !presence.getAbsences().isEmpty()
-                ? Math.min(nextMillis, now + 2 * ParentSearch.POLL_MILLIS)
+        Peer formerTarget = healCheck.getTarget();
+        nextMillis = Math.min(nextMillis, healCheck.updateCheck(presence.getAbsences(), now));
+        if (!Objects.equals(formerTarget, healCheck.getTarget())) {
+            setLinkModes(now);
+        }
+        return contactsLinked || !presence.getAbsences().isEmpty()
+                ? Math.min(nextMillis, now + ConnectionPlanner.LEASE_MILLIS / 2)
                 : nextMillis;
     }
 

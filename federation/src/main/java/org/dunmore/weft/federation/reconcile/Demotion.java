@@ -7,12 +7,12 @@ import org.dunmore.weft.federation.peer.Peer;
 public final class Demotion {
     private static final long MIN_DURATION_MILLIS = 30_000;
     private static final long MAX_DURATION_MILLIS = 3_600_000;
-private static final long MAX_FAILURE_DELAY_MILLIS = 3000;
+    private static final long MAX_FAILURE_DELAY_MILLIS = 3000;
 
     private final LinkState link;
     private final Backoff backoff = new Backoff(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
     private int offenseCount;
-private long startMillis;
+    private long startMillis;
     private long deliveredEventCount;
 
     public Demotion(LinkState link) {
@@ -23,7 +23,7 @@ private long startMillis;
     public void startDemotion(long now) {
         backoff.recordFailure(now);
         offenseCount++;
-startMillis = now;
+        startMillis = now;
         deliveredEventCount = link.getPeer().getDeliveredEventCount();
     }
 

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.event.EventId;
@@ -21,6 +22,7 @@ import org.dunmore.weft.federation.wire.Message.Presence;
 /** What this server tells one peer about a room: the link mode that it asks for, presence, backlog and its tips. */
 final class LinkAdvertiser {
     private static final int BUSY_TIP_COUNT = 4;
+    private static final int LAST_RESORT_TIP_COUNT = 16;
     private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
@@ -35,6 +37,7 @@ final class LinkAdvertiser {
     private static final long WAN_MILLIS_PER_MEMBER = 1000;
 
     private final LocalRoom local;
+    private final UpdateTimer timer;
     private final InboundStreams inboundStreams;
     private final LinkState link;
     private final RoomId roomId;
@@ -53,11 +56,13 @@ final class LinkAdvertiser {
     private int linkedLength;
 
     private boolean announcedAllTips;
+    private long postponedUntilMillis;
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
-    LinkAdvertiser(LocalRoom local, InboundStreams inboundStreams, LinkState link) {
+    LinkAdvertiser(LocalRoom local, UpdateTimer timer, InboundStreams inboundStreams, LinkState link) {
 
         this.local = local;
+        this.timer = timer;
         this.inboundStreams = inboundStreams;
         this.link = link;
         roomId = local.room().getId();
@@ -127,9 +132,17 @@ final class LinkAdvertiser {
         return link.getMode() == LinkMode.LAZY || (link.isEager() && !link.isSending());
     }
 
+    /** Far members that merely happen to be connected are numerous, so in an active room they take turns. */
+    private boolean isLastResort() {
+        return link.getMode() == LinkMode.NONE && peer.isOverWan() && local.isJoined();
+    }
+
     private long getAnnounceIntervalMillis() {
         if (isLazy() && !peer.isMetered() && !local.context().settings().metered()) {
-            return Math.min(2 * peer.getPeriodMillis(), MAX_LAZY_INTERVAL_MILLIS);
+            // Only the end that asked for the link can replace its parent, so the other needs fewer announcements.
+            return peer.isOverWan() && link.getPeerMode() == LinkMode.NONE
+                    ? 2 * MAX_LAZY_INTERVAL_MILLIS
+                    : Math.min(2 * peer.getPeriodMillis(), MAX_LAZY_INTERVAL_MILLIS);
         }
         if (link.getMode() != LinkMode.NONE) {
             return SLOW_INTERVAL_MILLIS;
@@ -155,9 +168,10 @@ final class LinkAdvertiser {
             interval = 0;
         }
         long dueMillis = lastAnnounceMillis + interval;
-        if (link.getMode() == LinkMode.NONE && peer.isOverWan() && local.isJoined()) {
+        if (isLastResort()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
+            dueMillis = Math.max(dueMillis, postponedUntilMillis);
         }
         if (now < dueMillis) {
             return dueMillis;
@@ -169,6 +183,10 @@ final class LinkAdvertiser {
             announcedAllTips = true;
             recordAnnouncedLength();
             return Scheduler.NEVER;
+        }
+        if (isLastResort() && !timer.tryTakeTurn(now)) {
+            postponedUntilMillis = now + (long) (SLOW_INTERVAL_MILLIS * (1 + link.getJitter()) / 2);
+            return postponedUntilMillis;
         }
         // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
         boolean urgent = largeGrowth || isLazy() || lastAnnounceMillis == Scheduler.DISTANT_PAST;
@@ -185,6 +203,11 @@ final class LinkAdvertiser {
         announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
+        }
+        if (isLastResort() && tips.size() > LAST_RESORT_TIP_COUNT) {
+            // Each link takes another sample, so together they cover all tips.
+            Collections.rotate(tips, (int) (link.getJitter() * tips.size()));
+            tips.subList(LAST_RESORT_TIP_COUNT, tips.size()).clear();
         }
         current.getBatch()
                 .addMessage(

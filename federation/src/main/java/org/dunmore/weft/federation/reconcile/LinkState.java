@@ -113,6 +113,10 @@ public final class LinkState {
         return ownMode;
     }
 
+    LinkMode getPeerMode() {
+        return peerMode;
+    }
+
     void setPeerMode(LinkMode mode) {
         peerMode = mode;
     }

@@ -9,6 +9,7 @@ final class UpdateTimer {
     static final long BUSY_INTERVAL_MILLIS = 250;
 
     private static final long ACTIVE_DISSEMINATION_INTERVAL_MILLIS = 2000;
+    private static final long TURN_INTERVAL_MILLIS = 10_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long TICK_MILLIS = 250;
 
@@ -17,6 +18,9 @@ final class UpdateTimer {
 
     /** New events and announcements do not change the tree, so their updates leave it alone until then. */
     private long disseminationDueMillis;
+
+    private long lastAppendMillis = Scheduler.DISTANT_PAST;
+    private long lastTurnMillis = Scheduler.DISTANT_PAST;
 
     UpdateTimer(Scheduler scheduler, Runnable update) {
         this.scheduler = scheduler;
@@ -38,6 +42,7 @@ final class UpdateTimer {
     }
 
     void wakeAfterAppend() {
+        lastAppendMillis = scheduler.getNow();
         wakeAtTick(1);
     }
 
@@ -48,6 +53,15 @@ final class UpdateTimer {
 
     void wakeAt(long timeMillis) {
         alarm.wakeAt(timeMillis);
+    }
+
+    /** Returns true once in 10 s while the room is active, and always once it has been silent for that long. */
+    boolean tryTakeTurn(long now) {
+        if (now - lastAppendMillis < TURN_INTERVAL_MILLIS && now - lastTurnMillis < TURN_INTERVAL_MILLIS) {
+            return false;
+        }
+        lastTurnMillis = now;
+        return true;
     }
 
     long getDisseminationDueMillis() {

@@ -87,6 +87,12 @@ class RelayAbuseTest {
             }
         };
         Function<AttackContext, Attack> receiver = _ -> new Attack() {
+            // The node does not acknowledge the dropped frames, so without pings server 0 would close the connection.
+            @Override
+            public void attackPeer(PeerConnection peer) {
+                peer.sendMessage(new Message.Ping());
+            }
+
             @Override
             public boolean permitsInbound(PeerConnection peer, Message message) {
                 return !(message instanceof Message.Relay);
