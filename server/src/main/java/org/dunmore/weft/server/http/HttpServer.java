@@ -39,7 +39,6 @@ public final class HttpServer {
     final HttpLimits limits;
     final ResponseEncoder encoder = new ResponseEncoder();
     final FairScheduler scheduler;
-    final BurstFilter burstFilter;
     final FairPool connectionPool;
     final FairPool requestPool;
     final FairPool responsePool;
@@ -53,7 +52,6 @@ public final class HttpServer {
         this.router = router;
         this.limits = limits;
         scheduler = new FairScheduler(eventLoop, MAX_TURN_NANOS, _ -> 0);
-        burstFilter = new BurstFilter(scheduler);
         connectionPool = new FairPool(limits.maxConnections());
         requestPool = new FairPool(limits.maxBufferedRequestBytes());
         responsePool = new FairPool(limits.maxBufferedResponseBytes());

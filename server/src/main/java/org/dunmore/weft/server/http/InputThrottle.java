@@ -5,6 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * The first handler of a client connection. An ordinary request is decoded as it arrives. Further input is decoded in
@@ -19,26 +22,18 @@ final class InputThrottle extends ChannelDuplexHandler {
 
     private static final int STEP_BYTES = 128;
 
-    private final Owner owner;
+    private final Executor clientExecutor;
+    private final IntPredicate byteReserver;
+    private final BooleanSupplier mayReadAhead;
     private final ArrayDeque<ByteBuf> deferredInput = new ArrayDeque<>(0);
     private int remainingAllowanceBytes = ALLOWANCE_BYTES;
     private boolean paused;
 
-    /** The connection's access to its client's share. */
-    interface Owner {
-        void scheduleTask(Runnable task);
-
-        /** Reserves bytes, or releases a negative count. Returns false if the connection must end. */
-        boolean reserveDeferredInput(int byteCount);
-
-        boolean mayReadAhead();
-
-        /** Selects the share for {@code input}, which no deferred input precedes. Returns whether it must be deferred. */
-        boolean attributeInput(ByteBuf input);
-    }
-
-    InputThrottle(Owner owner) {
-        this.owner = owner;
+    /** @param byteReserver reserves bytes, or releases a negative count; it returns false if the connection must end */
+    InputThrottle(Executor clientExecutor, IntPredicate byteReserver, BooleanSupplier mayReadAhead) {
+        this.clientExecutor = clientExecutor;
+        this.byteReserver = byteReserver;
+        this.mayReadAhead = mayReadAhead;
     }
 
     /** Stops or resumes the reading of {@code channel}. Input that was already read is still decoded. */
@@ -58,9 +53,6 @@ final class InputThrottle extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        if (deferredInput.isEmpty() && owner.attributeInput(input)) {
-            endAllowance();
-        }
         while (deferredInput.isEmpty() && remainingAllowanceBytes > 0) {
             if (input.readableBytes() <= MAX_UNDIVIDED_BYTES) {
                 remainingAllowanceBytes -= input.readableBytes();
@@ -71,10 +63,10 @@ final class InputThrottle extends ChannelDuplexHandler {
             // A slice would let the decoder retain all of input.
             context.fireChannelRead(input.readBytes(STEP_BYTES));
         }
-        if (owner.reserveDeferredInput(input.capacity())) {
+        if (byteReserver.test(input.capacity())) {
             deferredInput.add(input);
             context.channel().config().setAutoRead(isReadable());
-            owner.scheduleTask(() -> decodeDeferredInput(context));
+            clientExecutor.execute(() -> decodeDeferredInput(context));
         } else {
             input.release();
         }
@@ -96,12 +88,12 @@ final class InputThrottle extends ChannelDuplexHandler {
 
     private void decodeDeferredInput(ChannelHandlerContext context) {
         ByteBuf input = deferredInput.remove();
-        var _ = owner.reserveDeferredInput(-input.capacity());
+        var _ = byteReserver.test(-input.capacity());
         context.fireChannelRead(input).fireChannelReadComplete();
         context.channel().config().setAutoRead(isReadable());
     }
 
     private boolean isReadable() {
-        return !paused && (deferredInput.isEmpty() || owner.mayReadAhead());
+        return !paused && (deferredInput.isEmpty() || mayReadAhead.getAsBoolean());
     }
 }

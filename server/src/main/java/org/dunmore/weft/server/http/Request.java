@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete HTTP request. Accessors throw {@link MatrixException} for a missing or malformed value. */
 public final class Request {
-    static final String BEARER_PREFIX = "Bearer ";
+    private static final String BEARER_PREFIX = "Bearer ";
     private static final Pattern INTEGER = Pattern.compile("[0-9]{1,18}");
 
     private final String method;

@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the requests of one {@link HttpConnection}, and charges their bytes to the client's share. */
-final class RequestReader extends SimpleChannelInboundHandler<HttpObject> implements InputThrottle.Owner {
+final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /** Reading pauses while a {@link BodySink} buffers this much. Each such amount also restarts the timeout. */
     private static final int SINK_BUFFER_BYTES = 64 << 10;
 
@@ -30,9 +30,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> implem
     /** An upper bound of the input that the decoder holds, such as an incomplete head. */
     private int undecodedBytes;
 
-    /** The client that is charged for deferred input until a head is decoded. */
-    private String undecodedClientId;
-
     private int latestReadBytes;
     private int sinkBufferedBytes;
 
@@ -41,8 +38,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> implem
         this.channel = channel;
         this.share = share;
         server = connection.server;
-        undecodedClientId = connection.addressId;
-        throttle = new InputThrottle(this);
+        throttle = new InputThrottle(connection::scheduleTask, this::reserveDeferredInput, share::mayReadAhead);
     }
 
     /** Returns the handler that must precede the HTTP decoder in the pipeline. */
@@ -106,7 +102,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> implem
         Exchange exchange = new Exchange(
                 head, headBytes, request, server.router.identifyClient(request), server.limits.maxBodyBytes());
         incoming = exchange;
-        server.burstFilter.recordRequest(request, exchange.clientId);
         if (exchange.isChunked) {
             // The time to decode chunks is not proportional to their bytes, and the head has identified the client.
             throttle.endAllowance();
@@ -185,31 +180,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> implem
         connection.enqueueExchange(exchange);
     }
 
-    @Override
-    public void scheduleTask(Runnable task) {
-        connection.scheduleTask(task);
-    }
-
-    @Override
-    public boolean mayReadAhead() {
-        return share.mayReadAhead();
-    }
-
-    @Override
-    public boolean attributeInput(ByteBuf input) {
-        if (connection.isInProgress() || incoming != null) {
-            return false;
-        }
-        String busyClientId = server.burstFilter.findBusyClient(input);
-        // A reverse proxy reuses a connection for other users than the last one.
-        undecodedClientId = busyClientId != null ? busyClientId : connection.addressId;
-        return busyClientId != null;
-    }
-
-    @Override
-    public boolean reserveDeferredInput(int byteCount) {
+    private boolean reserveDeferredInput(int byteCount) {
         if (!connection.isInProgress() && incoming == null) {
-            share.setClientId(undecodedClientId);
+            // A reverse proxy reuses a connection for other users than the last one.
+            share.setClientId(connection.addressId);
         }
         boolean reserved = share.tryReserveRequestBytes(byteCount);
         if (!reserved) {

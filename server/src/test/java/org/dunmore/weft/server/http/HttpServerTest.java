@@ -28,10 +28,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,38 +108,6 @@ class HttpServerTest implements CommitGate {
                         " 404 ",
                         "M_UNRECOGNIZED",
                         "\nliteral");
-    }
-
-    @Test
-    void requestOfAUserWithManyWaitingTasksIsDecodedInThatUsersTurn() throws Exception {
-        List<String> decodedPaths = new CopyOnWriteArrayList<>();
-        router.setClientIdentifier(request -> {
-            decodedPaths.add(request.getRawPath());
-            return request.getAccessToken();
-        });
-        startServer(LIMITS);
-        try (Socket first = sendRequest("");
-                Socket second = sendRequest("");
-                Socket other = sendRequest("")) {
-            waitUntil(() -> server.getConnectionCount() == 3);
-            String request = "PUT /echo/%s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
-            eventLoop
-                    .submit(() -> {
-                        for (int count = 0; count < 300; count++) {
-                            server.scheduler.appendTask("@a", () -> LockSupport.parkNanos(1_000_000));
-                        }
-                        first.getOutputStream()
-                                .write(request.formatted("first", "@a").getBytes(UTF_8));
-                        second.getOutputStream()
-                                .write(request.formatted("second", "@a").getBytes(UTF_8));
-                        other.getOutputStream()
-                                .write(request.formatted("other", "@b").getBytes(UTF_8));
-                        return null;
-                    })
-                    .get();
-            assertThat(readText(second)).endsWith("second");
-            assertThat(decodedPaths).containsExactly("/echo/first", "/echo/other", "/echo/second");
-        }
     }
 
     @Test
