@@ -38,6 +38,9 @@ public final class FairScheduler {
     private static final int OVERRUN_MILLIS_PER_SECOND = 500;
     private static final int MAX_IDLE_CLIENTS = 4096;
 
+    /** Covers the decoding of the largest event. Such clients are preferred only while the mean client has more tasks. */
+    private static final int MAX_SPARSE_TASK_COUNT = 8;
+
     private final EventLoop eventLoop;
     private final long maxTurnNanos;
     private final LongUnaryOperator pausePolicy;
@@ -51,6 +54,9 @@ public final class FairScheduler {
 
     /** The clients without tasks or a suspension, in the order in which they became idle. */
     private final SequencedSet<Client> idleClients = new LinkedHashSet<>();
+
+    /** The clients that had no task when they got their oldest one, in that order. */
+    private final SequencedSet<Client> arrivedClients = new LinkedHashSet<>();
 
     private int taskCount;
     private boolean scheduled;
@@ -67,6 +73,9 @@ public final class FairScheduler {
     public void appendTask(String clientId, Runnable task) {
         Client client = clientsById.computeIfAbsent(clientId, Client::new);
         idleClients.remove(client);
+        if (client.tasks.isEmpty()) {
+            arrivedClients.add(client);
+        }
         client.tasks.addLast(task);
         taskCount++;
         activateClient(client);
@@ -118,7 +127,9 @@ public final class FairScheduler {
     private void runTurn() {
         long startNanos = getNanos();
         int waitingCount = clientsById.size() - idleClients.size();
-        queue.runSlices(NANOSECONDS.toMicros(Math.clamp(SLICE_NANOS * waitingCount, SLICE_NANOS, maxTurnNanos)));
+        long budgetMicros = NANOSECONDS.toMicros(Math.clamp(SLICE_NANOS * waitingCount, SLICE_NANOS, maxTurnNanos));
+        long spentMicros = taskCount > MAX_SPARSE_TASK_COUNT * waitingCount ? runSparseClients(budgetMicros / 2) : 0;
+        queue.runSlices(Math.max(1, budgetMicros - spentMicros));
         while (idleClients.size() > (queue.isEmpty() ? 0 : MAX_IDLE_CLIENTS)) {
             clientsById.remove(idleClients.removeFirst().id);
         }
@@ -129,6 +140,28 @@ public final class FairScheduler {
             var _ = eventLoop.schedule(this::endPause, pauseNanos, NANOSECONDS);
         }
         scheduleTurn();
+    }
+
+    /**
+     * Runs newly arrived clients with few tasks, and returns the time in microseconds. When many clients begin a flood at
+     * once, all accounts are equal, and a single request would otherwise wait for one task of each.
+     */
+    private long runSparseClients(long budgetMicros) {
+        long spentMicros = 0;
+        while (spentMicros < budgetMicros && !arrivedClients.isEmpty()) {
+            Client client = arrivedClients.getFirst();
+            if (client.hasWork() && client.tasks.size() <= MAX_SPARSE_TASK_COUNT) {
+                long costMicros = Math.max(1, client.runSlice());
+                FairQueue.chargeAccount(client.account, costMicros);
+                spentMicros += costMicros;
+                if (arrivedClients.remove(client)) {
+                    arrivedClients.add(client);
+                }
+            } else {
+                arrivedClients.remove(client);
+            }
+        }
+        return spentMicros;
     }
 
     private void endPause() {
@@ -182,6 +215,7 @@ public final class FairScheduler {
         void markIfIdle() {
             if (!suspended && tasks.isEmpty()) {
                 idleClients.add(this);
+                arrivedClients.remove(this);
             }
         }
 

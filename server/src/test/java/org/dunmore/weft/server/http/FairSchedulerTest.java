@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FairSchedulerTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -34,6 +36,16 @@ class FairSchedulerTest {
     }
 
     @Test
+    void singleRequestPrecedesFloodsThatBeginWithIt() {
+        for (int clientIndex = 0; clientIndex < 30; clientIndex++) {
+            appendTasks("@busy" + clientIndex, 100, 5000);
+        }
+        appendTasks("@single", 1, 100);
+        runTurns(1);
+        assertThat(completedTasks).startsWith("@single");
+    }
+
+    @Test
     void clientsGetEqualTimeAndNotEqualTaskCounts() {
         appendTasks("@slow", 1000, 5000);
         appendTasks("@fast", 1000, 500);
@@ -43,16 +55,17 @@ class FairSchedulerTest {
         assertThat(Collections.frequency(completedTasks, "@fast")).isBetween(10 * slowCount - 10, 10 * slowCount + 10);
     }
 
-    @Test
-    void clientsWithOneTaskAtATimeDoNotStarveABacklog() {
-        appendTasks("@backlog", 10, 1000);
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1000})
+    void clientsWithOneTaskAtATimeDoNotStarveABacklog(int backlogTaskCount) {
+        appendTasks("@backlog", backlogTaskCount, 1000);
         for (int turn = 0; turn < 100; turn++) {
             for (int clientIndex = 0; clientIndex < 10; clientIndex++) {
                 appendTasks("@serial" + clientIndex, scheduler.hasTasks("@serial" + clientIndex) ? 0 : 1, 1000);
             }
             runTurns(1);
         }
-        assertThat(Collections.frequency(completedTasks, "@backlog")).isEqualTo(10);
+        assertThat(Collections.frequency(completedTasks, "@backlog")).isGreaterThanOrEqualTo(10);
     }
 
     @Test
