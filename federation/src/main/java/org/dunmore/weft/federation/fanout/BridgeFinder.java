@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * member at a time repairs it.
  */
 final class BridgeFinder {
-    private static final long POLL_MILLIS = 500;
+    private static final long RENEWAL_MILLIS = 2 * ConnectionPlanner.LEASE_MILLIS / 3;
     private static final long PROBE_DELAY_MILLIS = 1000;
     private static final long BRIDGE_MILLIS = 4000;
     private static final int CONFIRMATION_COUNT = 3;
@@ -48,16 +48,15 @@ final class BridgeFinder {
     /** Probes absent and unreachable members, and chooses the bridge. Returns when to call again. */
     long updateBridge(long now) {
         List<Peer> members = replica.getMembers();
-        if (presence.getAbsences().isEmpty() && members.stream().noneMatch(BridgeFinder::contradictsPresence)) {
+        List<Peer> candidates = new ArrayList<>();
+        long nextMillis = searchAbsentMembers(candidates, now);
+        if (members.stream().anyMatch(member -> contradictsPresence(member) && isPresent(member))) {
+            RemoteSites.groupMembers(members).forEach(site -> verifyPresentMembers(site, candidates));
+            verifyPresentMembers(
+                    members.stream().filter(member -> !member.isShared()).toList(), candidates);
+        } else if (presence.getAbsences().isEmpty()) {
             bridge = null;
             return Scheduler.NEVER;
-        }
-        List<Peer> candidates = new ArrayList<>();
-        List<List<Peer>> sites = RemoteSites.groupMembers(members);
-        sites.add(members.stream().filter(member -> !member.isShared()).toList());
-        for (List<Peer> site : sites) {
-            searchAbsentMembers(site, candidates, now);
-            verifyPresentMembers(site, candidates);
         }
         candidates.removeIf(replica::isSuspended);
         if (bridge == null
@@ -71,51 +70,31 @@ final class BridgeFinder {
         if (bridge != null && (bridge.isConnected() || now - replica.getLastBulkMillis() >= BRIDGE_MILLIS)) {
             planner.requestConnection(bridge, isPresent(bridge) ? DialPriority.LAZY : DialPriority.REQUIRED);
         }
-        return now + (presence.getAbsences().isEmpty() ? ConnectionPlanner.LEASE_MILLIS / 2 : POLL_MILLIS);
-    }
-
-    /** Probes the absent members of {@code site}, and adds those to {@code candidates} that have answered long enough ago. */
-    private void searchAbsentMembers(List<Peer> site, List<Peer> candidates, long now) {
-        for (Peer member : site) {
-            PresenceMap.Absence absence = presence.getAbsences().get(member);
-            if (absence == null || now - absence.sinceMillis() < PROBE_DELAY_MILLIS || replica.isSuspended(member)) {
-                continue;
-            }
-            if (!wasReachedSince(member, absence.sinceMillis())) {
-                planner.requestProbe(member, DialPriority.SEARCH);
-                continue;
-            }
-            long contactMillis = Math.max(absence.sinceMillis(), member.getReachableSinceMillis());
-            if (member.equals(bridge)
-                    || now - contactMillis >= getDelayMillis(member)
-                    || (now - contactMillis >= member.getPeriodMillis()
-                            && confirmOnlyContact(member, site, contactMillis))) {
-                candidates.add(member);
-            }
-        }
+        return Math.min(nextMillis, now + RENEWAL_MILLIS);
     }
 
     /**
-     * Returns whether {@code member} is the only reachable one of its site, although others were dialed after
-     * {@code sinceMillis}. The link has then not healed, so the tree is unlikely to join up, and few servers can bridge.
+     * Probes the absent members, and adds those to {@code candidates} that have answered long enough ago. Returns when the
+     * next probe or candidate is due.
      */
-    private boolean confirmOnlyContact(Peer member, List<Peer> site, long sinceMillis) {
-        // A server without an address is reached through a relay, which may be the member.
-        List<Peer> others = site.stream()
-                .filter(other -> !other.equals(member) && !other.getAddresses().isEmpty())
-                .toList();
-        // A queue shows that other pairs use the link too.
-        if (others.isEmpty()
-                || member.hasQueuedSince(sinceMillis)
-                || !others.stream().allMatch(Peer::isUnreachable)) {
-            return false;
+    private long searchAbsentMembers(List<Peer> candidates, long now) {
+        long nextMillis = Scheduler.NEVER;
+        for (var entry : presence.getAbsences().entrySet()) {
+            Peer member = entry.getKey();
+            long sinceMillis = entry.getValue().sinceMillis();
+            boolean reached = wasReachedSince(member, sinceMillis);
+            long dueMillis = reached && !member.isSoleContact()
+                    ? Math.max(sinceMillis, member.getReachableSinceMillis()) + getDelayMillis(member)
+                    : sinceMillis + PROBE_DELAY_MILLIS;
+            if (now < dueMillis && !member.equals(bridge)) {
+                nextMillis = Math.min(nextMillis, dueMillis);
+            } else if (reached) {
+                candidates.add(member);
+            } else {
+                planner.requestProbe(member, DialPriority.SEARCH);
+            }
         }
-        List<Peer> untried = others.stream()
-                .limit(CONFIRMATION_COUNT)
-                .filter(other -> other.getLastFailedAttemptMillis() < sinceMillis)
-                .toList();
-        untried.forEach(other -> planner.requestProbe(other, DialPriority.REQUIRED));
-        return untried.isEmpty();
+        return nextMillis;
     }
 
     /**

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.peer;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
 import org.dunmore.weft.federation.peer.UpkeepBudget.Share;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each peer is dialed (docs/connections.md). Nothing else dials. A caller repeats its request within
@@ -24,6 +26,8 @@ public final class ConnectionPlanner {
     private static final int UNBUDGETED_DIALS_PER_SECOND = 30;
     /** A server that stored an event within this time is not idle, so the limit on idle traffic does not apply. */
     private static final long ACTIVE_MILLIS = 3000;
+
+    private static final long ACTIVE_SEARCH_MILLIS = 60_000;
     /** Such a server retries a {@link DialPriority#GAP} on a LAN this many times as often. */
     private static final int ACTIVE_GAP_FACTOR = 4;
     /** If either end is metered, the retry intervals for a WAN are multiplied by this, and all urgent ones are equal. */
@@ -36,6 +40,7 @@ public final class ConnectionPlanner {
     /** One handshake in 3 s. */
     private static final int OVERDUE_LINK_BYTES_PER_SECOND = 1000;
 
+    private static final long RECENT_RECOVERY_MILLIS = 60_000;
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
     private static final long POLL_MILLIS = 200;
@@ -56,6 +61,8 @@ public final class ConnectionPlanner {
 
     private final Scheduler scheduler;
     private final Peer self;
+    private final Collection<Peer> peers;
+    private final SoleContacts soleContacts = new SoleContacts(new SoleContactListener());
     private final boolean metered;
     private final SiteMap sites;
     private final UplinkMonitor uplink;
@@ -72,9 +79,16 @@ public final class ConnectionPlanner {
     private long lastHealMillis = Scheduler.DISTANT_PAST;
 
     ConnectionPlanner(
-            Scheduler scheduler, Peer self, boolean metered, SiteMap sites, UplinkMonitor uplink, Listener listener) {
+            Scheduler scheduler,
+            Peer self,
+            Collection<Peer> peers,
+            boolean metered,
+            SiteMap sites,
+            UplinkMonitor uplink,
+            Listener listener) {
         this.scheduler = scheduler;
         this.self = self;
+        this.peers = peers;
         this.metered = metered;
         this.sites = sites;
         this.uplink = uplink;
@@ -165,6 +179,7 @@ public final class ConnectionPlanner {
             // On a saturated link, lost packets cause failures and recoveries all the time.
             double factor = peer.isOverWan() ? Math.min(MAX_HEAL_INTERVAL_FACTOR, uplink.getSlowdown(now)) : 1;
             uplink.recordRecovery(now);
+            recordSiteRecovery(peer, now);
             if (now - lastHealMillis >= factor * MIN_HEAL_INTERVAL_MILLIS) {
                 lastHealMillis = now;
                 openNeeds.forEach(need -> need.failureOutdated = need.findPriority(now) != DialPriority.SEARCH);
@@ -174,6 +189,24 @@ public final class ConnectionPlanner {
         peer.recordReached(now);
         listener.onReachabilityChanged(peer);
         openNeeds.forEach(this::wakeNeed);
+    }
+
+    private void recordSiteRecovery(Peer peer, long now) {
+        // A server without an address is reached through a relay, which may be the sole contact.
+        if (peer.getAddresses().isEmpty()) {
+            return;
+        }
+        List<Peer> sitePeers = peers.stream()
+                .filter(other -> !other.equals(peer) && !other.getAddresses().isEmpty() && other.sharesSiteWith(peer))
+                .toList();
+        sitePeers.forEach(other -> getNeed(other).siteRecoveredMillis = now);
+        soleContacts.recordRecovery(sitePeers);
+        long outageMillis = Math.min(peer.getUnreachableSinceMillis(), now - RECENT_RECOVERY_MILLIS);
+        boolean first = sitePeers.stream()
+                .allMatch(other -> other.isUnreachable() || other.getRecoveredMillis() < outageMillis);
+        if (first && !metered && !peer.isSeedPlaceholder()) {
+            soleContacts.startCheck(peer, sitePeers, now);
+        }
     }
 
     private void wakeNeed(DialNeed need) {
@@ -191,7 +224,7 @@ public final class ConnectionPlanner {
                 nextMillis = Math.min(nextMillis, need.dueMillis);
                 continue;
             }
-            DialPriority priority = need.findPriority(now);
+            DialPriority priority = findEffectivePriority(need, now);
             if (priority == null || !mayDial(need.peer)) {
                 iterator.remove();
             } else {
@@ -208,13 +241,40 @@ public final class ConnectionPlanner {
             candidate.need.dueMillis = advanceNeed(candidate.need, candidate.priority, now);
             nextMillis = Math.min(nextMillis, candidate.need.dueMillis);
         }
+        nextMillis = Math.min(nextMillis, soleContacts.advanceChecks(now));
         alarm.wakeAt(Math.max(nextMillis, now + MIN_PLAN_INTERVAL_MILLIS));
     }
 
-    /** Either end can find a working pair, so a hash assigns each pair to one of them. */
+    private @Nullable DialPriority findEffectivePriority(DialNeed need, long now) {
+        DialPriority priority = need.findPriority(now);
+        if (need.peer.failureCount == 0) {
+            return priority;
+        }
+        // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
+        boolean raised = priority == DialPriority.FIRST_LAZY && need.lastDialMillis < uplink.getHealStartMillis();
+        // GAP retries overlap, and their repeated SYNs take 12 kbit/s for each peer.
+        boolean lowered = priority == DialPriority.GAP && need.peer.isOverWan() && isLinkProbablyUp(need);
+        return raised || lowered ? DialPriority.REQUIRED : priority;
+    }
+
+    /** Returns whether the peer's site is connected, or may have been lost again only because its link is full. */
+    private boolean isLinkProbablyUp(DialNeed need) {
+        Peer peer = need.peer;
+        long recoveredMillis = Math.max(need.siteRecoveredMillis, peer.getRecoveredMillis());
+        return (!uplink.hasRateEvidence()
+                        && peer.getUnreachableSinceMillis() - recoveredMillis < RECENT_RECOVERY_MILLIS)
+                || peers.stream()
+                        .anyMatch(other -> other.isConnected()
+                                && other.sharesSiteWith(peer)
+                                && other.getSite().equals(peer.getSite()));
+    }
+
+    /** Either end can find a working pair, so a hash assigns each pair to one of them. A small site searches all of its pairs, because it confirms a sole contact sooner. */
     private boolean isSearchedByPeer(Peer peer) {
         boolean lowerEndSearches = ((peer.getNameHash() ^ self.getNameHash()) & 1) == 0;
         return !peer.isMetered()
+                && (sites.getOwnSiteSize() > SoleContacts.SMALL_SITE_SIZE
+                        || peer.getAddresses().isEmpty())
                 && !self.getAddresses().isEmpty()
                 && (peer.getAddresses().isEmpty() || lowerEndSearches == (peer.getNameHash() < self.getNameHash()));
     }
@@ -255,6 +315,7 @@ public final class ConnectionPlanner {
         }
         need.lastDialMillis = now;
         need.failureOutdated = false;
+        soleContacts.recordDial(peer, now);
         dialer.startDial(peer, timeoutMillis, cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
         return now + Math.min(POLL_MILLIS, getRetryMillis(peer, priority));
     }
@@ -289,8 +350,19 @@ public final class ConnectionPlanner {
 
     private Cost getRetryCost(Peer peer, DialPriority priority, long timeoutMillis, long now) {
         int bytes = UpkeepBudget.SYN_BYTES * (metered ? countSyns(timeoutMillis) : 1);
+        if (!priority.isUrgent()) {
+            Cost cost = createCost(Share.SEARCH_RETRY, bytes, peer);
+            boolean active =
+                    !metered && peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_SEARCH_MILLIS;
+            // A relay reports a route when it has one, so a repeated dial through relays sends nothing.
+            return new Cost(
+                    cost.share(),
+                    active ? bytes / ACTIVE_GAP_FACTOR : bytes,
+                    peer.getAddresses().isEmpty() ? 0 : cost.siteBytes(),
+                    cost.saturatedSite());
+        }
         if (priority != DialPriority.GAP) {
-            return createCost(priority.isUrgent() ? Share.URGENT_RETRY : Share.SEARCH_RETRY, bytes, peer);
+            return createCost(Share.URGENT_RETRY, bytes, peer);
         }
         boolean active = !metered && !peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_MILLIS;
         return new Cost(Share.URGENT_RETRY, active ? bytes / ACTIVE_GAP_FACTOR : bytes, 0, false);
@@ -317,6 +389,24 @@ public final class ConnectionPlanner {
     /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */
     private static int countSyns(long timeoutMillis) {
         return Long.SIZE - Long.numberOfLeadingZeros(timeoutMillis / 1000 + 1);
+    }
+
+    private final class SoleContactListener implements SoleContacts.Listener {
+        @Override
+        public long getLastDialMillis(Peer peer) {
+            return getNeed(peer).lastDialMillis;
+        }
+
+        @Override
+        public void probeWitness(Peer peer) {
+            getNeed(peer).failureOutdated = true;
+            requestProbe(peer, DialPriority.REQUIRED);
+        }
+
+        @Override
+        public void onConfirmed(Peer peer) {
+            listener.onReachabilityChanged(peer);
+        }
     }
 
     private final class DialListener implements Dialer.Listener {

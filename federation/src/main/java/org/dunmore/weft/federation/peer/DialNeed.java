@@ -53,6 +53,9 @@ final class DialNeed {
     /** Whether another peer has recovered since the last dial, so that the next one does not count as a retry. */
     boolean failureOutdated;
 
+    /** When another peer of this one's site last recovered. */
+    long siteRecoveredMillis = Scheduler.DISTANT_PAST;
+
     DialNeed(Peer peer) {
         this.peer = peer;
     }

@@ -149,7 +149,9 @@ final class Dialer {
         if (reducedWindow) {
             abortDial(dial);
         } else {
-            scheduleTimeout(dial, PROBE_LINGER_MILLIS);
+            // The request for a sole contact follows the probes of its site.
+            scheduleTimeout(
+                    dial, PROBE_LINGER_MILLIS + (peer.failureCount > 0 ? peer.path.getAnswerTimeoutMillis() : 0));
         }
         listener.onAnswered(peer, dial.handshakeCharged);
     }

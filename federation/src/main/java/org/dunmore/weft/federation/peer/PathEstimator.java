@@ -29,6 +29,7 @@ final class PathEstimator {
     private long lastQueuedMillis = Scheduler.DISTANT_PAST;
     private int roundTripMillis = -1;
     private int minRoundTripMillis = -1;
+    private int outageRoundTripMillis = -1;
     private long queueDelayMillis;
     private long lastPingMillis;
 
@@ -93,6 +94,24 @@ final class PathEstimator {
     /** Returns the longest round trip that does not yet extend timeouts. */
     long getUncongestedRoundTripMillis() {
         return 3L * minRoundTripMillis / 2;
+    }
+
+    /** Returns the time within which another server behind the same link answers a dial. A queue may still grow. */
+    long getAnswerTimeoutMillis() {
+        return 2L * roundTripMillis - minRoundTripMillis + getQueueThresholdMillis();
+    }
+
+    /** Returns whether the two paths had about the same length when their peers last failed. */
+    boolean hadSimilarRoute(PathEstimator other) {
+        return isSimilar(getRouteMillis(), other.getRouteMillis());
+    }
+
+    void recordOutage() {
+        outageRoundTripMillis = minRoundTripMillis;
+    }
+
+    private int getRouteMillis() {
+        return outageRoundTripMillis < 0 ? minRoundTripMillis : outageRoundTripMillis;
     }
 
     private void recordQueue(long millis, long now) {

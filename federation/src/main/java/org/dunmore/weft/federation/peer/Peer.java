@@ -48,6 +48,7 @@ public final class Peer {
     /** Whether TCP connected but TLS did not, as with a paused process. Then only TLS shows that it is back. */
     boolean handshakeFailed;
 
+    boolean soleContact;
     long failedSinceWallMillis;
     long lastReachedMillis = Scheduler.DISTANT_PAST;
     long reachableSinceMillis = Scheduler.DISTANT_PAST;
@@ -128,6 +129,17 @@ public final class Peer {
     /** Returns whether there is no connection, and the last attempt failed or there is no address to try. */
     public boolean isUnreachable() {
         return connection == null && (failureCount > 0 || descriptor == null);
+    }
+
+    /** Returns whether the peer has recovered from a cut while the others of its site stay unreachable. */
+    public boolean isSoleContact() {
+        return soleContact;
+    }
+
+    /** Returns whether {@code other} is probably at this peer's site. Without labels, a site's name changes in a split. */
+    boolean sharesSiteWith(Peer other) {
+        return getSiteLabel().equals(other.getSiteLabel())
+                && (!getSiteLabel().isEmpty() || path.hadSimilarRoute(other.path));
     }
 
     /** Returns when the first attempt of the latest series of failures began. */
@@ -276,6 +288,8 @@ public final class Peer {
     void recordFailure(long attemptStartMillis, long wallMillis) {
         lastFailedAttemptMillis = Math.max(lastFailedAttemptMillis, attemptStartMillis);
         if (failureCount++ == 0) {
+            soleContact = false;
+            path.recordOutage();
             unreachableSinceMillis = attemptStartMillis;
             failedSinceWallMillis = wallMillis;
         }

@@ -88,6 +88,7 @@ public final class PeerManager {
         planner = new ConnectionPlanner(
                 scheduler,
                 directory.getPeer(context.getServerName()),
+                directory.getPeers(),
                 context.settings().metered(),
                 sites,
                 uplink,

@@ -22,7 +22,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
     private final SiteMap sites = new SiteMap("self");
     private final UplinkMonitor uplink = new UplinkMonitor(peers, () -> lastBulkMillis);
     private final ConnectionPlanner planner =
-            new ConnectionPlanner(scheduler, Peer.createSeedPlaceholder("self"), false, sites, uplink, this);
+            new ConnectionPlanner(scheduler, Peer.createSeedPlaceholder("self"), peers, false, sites, uplink, this);
 
     UpkeepBudgetTest() {
         sites.updateOwnSite(createPeers("west", SITE_SIZE - 1, 1), _ -> null);

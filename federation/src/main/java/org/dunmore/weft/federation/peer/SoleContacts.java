@@ -1,0 +1,114 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/**
+ * Decides whether a peer that has recovered is the only one of its site to do so (docs/connections.md#bridges). If it is,
+ * the link has not healed, and no other server is likely to cross the cut.
+ */
+final class SoleContacts {
+    /** This many other peers of the site must leave a dial unanswered. */
+    private static final int WITNESS_COUNT = 2;
+
+    /** If a site has at most this many servers, all others may be down while every server can reach the remaining one. */
+    static final int SMALL_SITE_SIZE = 3;
+
+    /** With more reachable peers than this for each unreachable one, the site has failed servers and no cut. */
+    private static final int MAX_REACHABLE_RATIO = 3;
+
+    /** Connects the checks to the planner. */
+    interface Listener {
+        long getLastDialMillis(Peer peer);
+
+        void probeWitness(Peer peer);
+
+        void onConfirmed(Peer peer);
+    }
+
+    private static final class Check {
+        final Peer contact;
+        final long timeoutMillis;
+        final List<Peer> unreachablePeers;
+        /** Those that have not been dialed since the contact's answered dial. */
+        final List<Peer> undialedPeers;
+
+        int missingWitnessCount;
+        long deadlineMillis;
+
+        Check(Peer contact, List<Peer> unreachablePeers) {
+            this.contact = contact;
+            this.unreachablePeers = unreachablePeers;
+            undialedPeers = new ArrayList<>(unreachablePeers);
+            missingWitnessCount = Math.min(WITNESS_COUNT, unreachablePeers.size());
+            // The period lets the tree reach the server of a small site first.
+            timeoutMillis = contact.path.getAnswerTimeoutMillis()
+                    + (unreachablePeers.size() < SMALL_SITE_SIZE ? contact.getPeriodMillis() : 0);
+        }
+
+        void recordDial(Peer peer, long dialMillis) {
+            if (missingWitnessCount > 0 && undialedPeers.remove(peer)) {
+                missingWitnessCount--;
+                deadlineMillis = Math.max(deadlineMillis, dialMillis + timeoutMillis);
+            }
+        }
+    }
+
+    private final Listener listener;
+    private final List<Check> checks = new ArrayList<>();
+
+    SoleContacts(Listener listener) {
+        this.listener = listener;
+    }
+
+    /** Records that a peer has recovered, so that none of {@code sitePeers}, the others of its site, is a sole contact. */
+    void recordRecovery(Collection<Peer> sitePeers) {
+        sitePeers.forEach(peer -> peer.soleContact = false);
+    }
+
+    /** Starts the check of {@code contact}, the first to recover of a site whose other servers are {@code sitePeers}. */
+    void startCheck(Peer contact, Collection<Peer> sitePeers, long now) {
+        List<Peer> unreachablePeers = sitePeers.stream()
+                .filter(Peer::isUnreachable)
+                // A peer that failed before the split says nothing about the link.
+                .sorted(Comparator.comparingLong(Peer::getUnreachableSinceMillis)
+                        .reversed())
+                .toList();
+        if (!unreachablePeers.isEmpty() && sitePeers.size() <= (1 + MAX_REACHABLE_RATIO) * unreachablePeers.size()) {
+            Check check = new Check(contact, unreachablePeers);
+            unreachablePeers.stream()
+                    .filter(peer -> listener.getLastDialMillis(peer) >= now - contact.getRoundTripMillis())
+                    .forEach(peer -> check.recordDial(peer, listener.getLastDialMillis(peer)));
+            checks.removeIf(other -> other.contact.equals(contact));
+            checks.add(check);
+        }
+    }
+
+    void recordDial(Peer peer, long now) {
+        checks.forEach(check -> check.recordDial(peer, now));
+    }
+
+    /** Requests the missing probes, confirms the contacts whose witnesses stayed silent, and returns when to call again. */
+    long advanceChecks(long now) {
+        long nextMillis = Scheduler.NEVER;
+        for (var iterator = checks.iterator(); iterator.hasNext(); ) {
+            Check check = iterator.next();
+            if (check.contact.isUnreachable()
+                    || !check.unreachablePeers.stream().allMatch(Peer::isUnreachable)) {
+                iterator.remove();
+            } else if (check.missingWitnessCount > 0) {
+                check.undialedPeers.subList(0, check.missingWitnessCount).forEach(listener::probeWitness);
+            } else if (now < check.deadlineMillis) {
+                nextMillis = Math.min(nextMillis, check.deadlineMillis);
+            } else {
+                iterator.remove();
+                check.contact.soleContact = true;
+                listener.onConfirmed(check.contact);
+            }
+        }
+        return nextMillis;
+    }
+}
