@@ -251,7 +251,7 @@ public final class ConnectionPlanner {
             return priority;
         }
         // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
-        boolean raised = priority == DialPriority.FIRST_LAZY && need.lastDialMillis < uplink.getHealStartMillis();
+        boolean raised = priority == DialPriority.FIRST_LAZY && uplink.hasRateEvidence() && need.lastDialMillis < uplink.getHealStartMillis();
         // GAP retries overlap, and their repeated SYNs take 12 kbit/s for each peer.
         boolean lowered = priority == DialPriority.GAP && need.peer.isOverWan() && isLinkProbablyUp(need);
         return raised || lowered ? DialPriority.REQUIRED : priority;
@@ -325,8 +325,9 @@ public final class ConnectionPlanner {
         boolean overdue = priority == DialPriority.FIRST_LAZY
                 && !metered
                 && !need.isRetry()
+                && uplink.hasRateEvidence()
                 && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis())
-                        >= (uplink.hasRateEvidence() ? 1 : 2) * FIRST_LAZY_TIMEOUT_MILLIS
+                        >= FIRST_LAZY_TIMEOUT_MILLIS
                 && overdueLinkBytes.getAvailableMillis(now) == now;
         if (overdue) {
             overdueLinkBytes.spendTokens(now, cost.serverBytes());
@@ -398,8 +399,8 @@ public final class ConnectionPlanner {
         }
 
         @Override
-        public void probeWitness(Peer peer) {
-            getNeed(peer).failureOutdated = true;
+        public void probeWitness(Peer peer, boolean bypassesBudget) {
+            getNeed(peer).failureOutdated |= bypassesBudget;
             requestProbe(peer, DialPriority.REQUIRED);
         }
 

@@ -101,6 +101,10 @@ final class PathEstimator {
         return 2L * roundTripMillis - minRoundTripMillis + getQueueThresholdMillis();
     }
 
+    boolean isLastHandshakeDelayed() {
+        return !isSimilar(roundTripMillis, minRoundTripMillis);
+    }
+
     /** Returns whether the two paths had about the same length when their peers last failed. */
     boolean hadSimilarRoute(PathEstimator other) {
         return isSimilar(getRouteMillis(), other.getRouteMillis());

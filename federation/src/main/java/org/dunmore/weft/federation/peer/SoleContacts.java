@@ -14,6 +14,8 @@ final class SoleContacts {
     /** This many other peers of the site must leave a dial unanswered. */
     private static final int WITNESS_COUNT = 2;
 
+    private static final int DELAYED_WITNESS_COUNT = 8;
+
     /** If a site has at most this many servers, all others may be down while every server can reach the remaining one. */
     static final int SMALL_SITE_SIZE = 3;
 
@@ -24,13 +26,16 @@ final class SoleContacts {
     interface Listener {
         long getLastDialMillis(Peer peer);
 
-        void probeWitness(Peer peer);
+        void probeWitness(Peer peer, boolean bypassesBudget);
 
         void onConfirmed(Peer peer);
     }
 
     private static final class Check {
         final Peer contact;
+        /** Whether the answer took a longer route, or waited in a queue that may also drop the witnesses' packets. */
+        final boolean answerDelayed;
+
         final long timeoutMillis;
         final List<Peer> unreachablePeers;
         /** Those that have not been dialed since the contact's answered dial. */
@@ -43,7 +48,8 @@ final class SoleContacts {
             this.contact = contact;
             this.unreachablePeers = unreachablePeers;
             undialedPeers = new ArrayList<>(unreachablePeers);
-            missingWitnessCount = Math.min(WITNESS_COUNT, unreachablePeers.size());
+            answerDelayed = contact.path.isLastHandshakeDelayed();
+            missingWitnessCount = Math.min(answerDelayed ? DELAYED_WITNESS_COUNT : WITNESS_COUNT, unreachablePeers.size());
             // The period lets the tree reach the server of a small site first.
             timeoutMillis = contact.path.getAnswerTimeoutMillis()
                     + (unreachablePeers.size() < SMALL_SITE_SIZE ? contact.getPeriodMillis() : 0);
@@ -100,7 +106,7 @@ final class SoleContacts {
                     || !check.unreachablePeers.stream().allMatch(Peer::isUnreachable)) {
                 iterator.remove();
             } else if (check.missingWitnessCount > 0) {
-                check.undialedPeers.subList(0, check.missingWitnessCount).forEach(listener::probeWitness);
+                check.undialedPeers.subList(0, check.missingWitnessCount).forEach(peer -> listener.probeWitness(peer, !check.answerDelayed));
             } else if (now < check.deadlineMillis) {
                 nextMillis = Math.min(nextMillis, check.deadlineMillis);
             } else {
