@@ -18,7 +18,6 @@ final class BridgeFinder {
     private static final long RENEWAL_MILLIS = 2 * ConnectionPlanner.LEASE_MILLIS / 3;
     private static final long PROBE_DELAY_MILLIS = 1000;
     private static final long BRIDGE_MILLIS = 4000;
-    private static final int CONFIRMATION_COUNT = 3;
 
     // After a heal the tree joins up by itself, in a few round trips. Bridges must not race it over the healed link.
     private static final long SAME_SITE_DELAY_MILLIS = 1500;

@@ -94,7 +94,7 @@ public final class ConnectionPlanner {
         this.uplink = uplink;
         this.listener = listener;
         dialer = new Dialer(scheduler, new DialListener());
-        budget = new UpkeepBudget(metered, uplink);
+        budget = new UpkeepBudget(metered, uplink, scheduler::drawFraction);
         alarm = new Alarm(scheduler, this::planDials);
     }
 
@@ -168,6 +168,9 @@ public final class ConnectionPlanner {
             need.firstLazySinceMillis =
                     now - need.firstLazyRenewedMillis > LEASE_MILLIS ? now : need.firstLazySinceMillis;
             need.firstLazyRenewedMillis = now;
+        }
+        if (priority == DialPriority.GAP) {
+            need.gapRenewedMillis = now;
         }
         leases.renewLease(priority, now + LEASE_MILLIS);
     }
@@ -251,7 +254,9 @@ public final class ConnectionPlanner {
             return priority;
         }
         // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
-        boolean raised = priority == DialPriority.FIRST_LAZY && uplink.hasRateEvidence() && need.lastDialMillis < uplink.getHealStartMillis();
+        boolean raised = priority == DialPriority.FIRST_LAZY
+                && uplink.hasRateEvidence()
+                && need.lastDialMillis < uplink.getHealStartMillis();
         // GAP retries overlap, and their repeated SYNs take 12 kbit/s for each peer.
         boolean lowered = priority == DialPriority.GAP && need.peer.isOverWan() && isLinkProbablyUp(need);
         return raised || lowered ? DialPriority.REQUIRED : priority;
@@ -286,7 +291,7 @@ public final class ConnectionPlanner {
             listener.onDescriptorMissing();
             return now + LEASE_MILLIS;
         }
-        if (need.needsUrgentConnection(now) && !peer.isConnected()) {
+        if (isHandshakeFree(need, now) && !peer.isConnected()) {
             dialer.secureDial(peer);
         }
         long dueMillis =
@@ -300,11 +305,12 @@ public final class ConnectionPlanner {
         if (dialer.hasDial(peer, mayOverlap) || (!priority.isUrgent() && uplink.isHealStarting(now))) {
             return now + POLL_MILLIS;
         }
-        long timeoutMillis = Dialer.getTimeoutMillis(peer, expectsQueue)
-                + (peer.isOverWan() ? uplink.getMaxCongestionMillis(now) : 0);
+        long timeoutMillis =
+                Math.max(Dialer.getTimeoutMillis(peer, expectsQueue), soleContacts.getWitnessTimeoutMillis(peer))
+                        + (peer.isOverWan() ? uplink.getMaxCongestionMillis(now) : 0);
         Cost cost = need.isRetry()
                 ? getRetryCost(peer, priority, timeoutMillis, now)
-                : priority.isUrgent() ? null : getOptionalCost(need, now);
+                : priority.isUrgent() ? findUrgentCost(need, now) : getOptionalCost(need, now);
         if (cost != null) {
             dueMillis = tryChargeOverdueLink(need, priority, cost, now) ? now : budget.tryCharge(cost, now);
         } else if (!unbudgetedDials.tryAcquire(now)) {
@@ -326,8 +332,7 @@ public final class ConnectionPlanner {
                 && !metered
                 && !need.isRetry()
                 && uplink.hasRateEvidence()
-                && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis())
-                        >= FIRST_LAZY_TIMEOUT_MILLIS
+                && now - Math.max(need.firstLazySinceMillis, uplink.getHealStartMillis()) >= FIRST_LAZY_TIMEOUT_MILLIS
                 && overdueLinkBytes.getAvailableMillis(now) == now;
         if (overdue) {
             overdueLinkBytes.spendTokens(now, cost.serverBytes());
@@ -367,6 +372,21 @@ public final class ConnectionPlanner {
         }
         boolean active = !metered && !peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_MILLIS;
         return new Cost(Share.URGENT_RETRY, active ? bytes / ACTIVE_GAP_FACTOR : bytes, 0, false);
+    }
+
+    /** On a slow link, hundreds of simultaneous connections lose most of their packets, and time out again and again. */
+    private boolean isHandshakeFree(DialNeed need, long now) {
+        return need.needsUrgentConnection(now)
+                && (!need.peer.isOverWan()
+                        || need.peer.isSoleContact()
+                        || now - need.gapRenewedMillis <= LEASE_MILLIS
+                        || !uplink.isSlowLinkFull(now));
+    }
+
+    private @Nullable Cost findUrgentCost(DialNeed need, long now) {
+        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now)
+                ? createCost(Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, need.peer)
+                : null;
     }
 
     private Cost getOptionalCost(DialNeed need, long now) {
@@ -415,7 +435,7 @@ public final class ConnectionPlanner {
         public void onAnswered(Peer peer, boolean handshakeCharged) {
             long now = scheduler.getNow();
             DialNeed need = getNeed(peer);
-            if (!peer.isConnected() && (peer.handshakeFailed || need.needsUrgentConnection(now) || handshakeCharged)) {
+            if (!peer.isConnected() && (peer.handshakeFailed || isHandshakeFree(need, now) || handshakeCharged)) {
                 dialer.secureDial(peer);
             }
             if (!peer.handshakeFailed) {

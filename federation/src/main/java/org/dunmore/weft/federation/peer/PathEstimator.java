@@ -101,8 +101,9 @@ final class PathEstimator {
         return 2L * roundTripMillis - minRoundTripMillis + getQueueThresholdMillis();
     }
 
-    boolean isLastHandshakeDelayed() {
-        return !isSimilar(roundTripMillis, minRoundTripMillis);
+    /** Returns whether a round trip of {@code millis} on this route would show the start of a queue. */
+    boolean isDelayed(int millis) {
+        return minRoundTripMillis >= 0 && millis - minRoundTripMillis > getQueueThresholdMillis() / 2;
     }
 
     /** Returns whether the two paths had about the same length when their peers last failed. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
@@ -14,7 +15,7 @@ final class SoleContacts {
     /** This many other peers of the site must leave a dial unanswered. */
     private static final int WITNESS_COUNT = 2;
 
-    private static final int DELAYED_WITNESS_COUNT = 8;
+    private static final int DELAYED_WITNESS_COUNT = 4;
 
     /** If a site has at most this many servers, all others may be down while every server can reach the remaining one. */
     static final int SMALL_SITE_SIZE = 3;
@@ -48,8 +49,11 @@ final class SoleContacts {
             this.contact = contact;
             this.unreachablePeers = unreachablePeers;
             undialedPeers = new ArrayList<>(unreachablePeers);
-            answerDelayed = contact.path.isLastHandshakeDelayed();
-            missingWitnessCount = Math.min(answerDelayed ? DELAYED_WITNESS_COUNT : WITNESS_COUNT, unreachablePeers.size());
+            // The answer may be the contact's first sample, so the others' routes count too.
+            answerDelayed = Stream.concat(Stream.of(contact), unreachablePeers.stream())
+                    .anyMatch(peer -> peer.path.isDelayed(contact.getRoundTripMillis()));
+            missingWitnessCount =
+                    Math.min(answerDelayed ? DELAYED_WITNESS_COUNT : WITNESS_COUNT, unreachablePeers.size());
             // The period lets the tree reach the server of a small site first.
             timeoutMillis = contact.path.getAnswerTimeoutMillis()
                     + (unreachablePeers.size() < SMALL_SITE_SIZE ? contact.getPeriodMillis() : 0);
@@ -85,8 +89,10 @@ final class SoleContacts {
                 .toList();
         if (!unreachablePeers.isEmpty() && sitePeers.size() <= (1 + MAX_REACHABLE_RATIO) * unreachablePeers.size()) {
             Check check = new Check(contact, unreachablePeers);
+            // The dials in flight would time out before a delayed answer.
             unreachablePeers.stream()
-                    .filter(peer -> listener.getLastDialMillis(peer) >= now - contact.getRoundTripMillis())
+                    .filter(peer -> !check.answerDelayed
+                            && listener.getLastDialMillis(peer) >= now - contact.getRoundTripMillis())
                     .forEach(peer -> check.recordDial(peer, listener.getLastDialMillis(peer)));
             checks.removeIf(other -> other.contact.equals(contact));
             checks.add(check);
@@ -95,6 +101,15 @@ final class SoleContacts {
 
     void recordDial(Peer peer, long now) {
         checks.forEach(check -> check.recordDial(peer, now));
+    }
+
+    /** Returns the least timeout of a dial of {@code peer} that lets it count as a witness, or 0. */
+    long getWitnessTimeoutMillis(Peer peer) {
+        long millis = 0;
+        for (Check check : checks) {
+            millis = check.undialedPeers.contains(peer) ? Math.max(millis, check.timeoutMillis) : millis;
+        }
+        return millis;
     }
 
     /** Requests the missing probes, confirms the contacts whose witnesses stayed silent, and returns when to call again. */
@@ -106,7 +121,9 @@ final class SoleContacts {
                     || !check.unreachablePeers.stream().allMatch(Peer::isUnreachable)) {
                 iterator.remove();
             } else if (check.missingWitnessCount > 0) {
-                check.undialedPeers.subList(0, check.missingWitnessCount).forEach(peer -> listener.probeWitness(peer, !check.answerDelayed));
+                check.undialedPeers
+                        .subList(0, check.missingWitnessCount)
+                        .forEach(peer -> listener.probeWitness(peer, !check.answerDelayed));
             } else if (now < check.deadlineMillis) {
                 nextMillis = Math.min(nextMillis, check.deadlineMillis);
             } else {

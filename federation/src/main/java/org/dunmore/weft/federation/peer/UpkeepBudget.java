@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.peer;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -22,6 +23,7 @@ final class UpkeepBudget {
     /** A reserved part of the budget, so that no kind of dial starves another. */
     enum Share {
         URGENT_RETRY(360, 4000, Integer.MAX_VALUE),
+        PACED_HANDSHAKE(6000, 18_000, Integer.MAX_VALUE),
         SEARCH_RETRY(240, 6000, 8),
         FIRST_PROBE(7200, 50_000, 1),
         LAZY_LINK(6000, 100_000, 1),
@@ -62,8 +64,10 @@ final class UpkeepBudget {
     private final Map<Share, Account> accounts = new EnumMap<>(Share.class);
     private final boolean metered;
     private final UplinkMonitor uplink;
+    private final DoubleSupplier randomFractions;
 
-    UpkeepBudget(boolean metered, UplinkMonitor uplink) {
+    UpkeepBudget(boolean metered, UplinkMonitor uplink, DoubleSupplier randomFractions) {
+        this.randomFractions = randomFractions;
         this.metered = metered;
         this.uplink = uplink;
     }
@@ -78,6 +82,10 @@ final class UpkeepBudget {
             double bytesPerMilli = share.siteBytesPerSecond
                     / Math.max(1, uplink.getSlowdown(cost.saturatedSite, now) / share.toleratedSlowdown)
                     / 1000;
+            if (cost.serverBytes == HANDSHAKE_BYTES && now - credit.accruedMillis > cost.siteBytes / bytesPerMilli) {
+                // The servers of a site start to wait at the same heal, so each starts at a random part of the wait.
+                credit.bytes = randomFractions.getAsDouble() * cost.siteBytes;
+            }
             credit.bytes += bytesPerMilli * Math.min(ACCRUAL_MILLIS, now - credit.accruedMillis);
             credit.accruedMillis = now;
             if (credit.bytes < cost.siteBytes) {

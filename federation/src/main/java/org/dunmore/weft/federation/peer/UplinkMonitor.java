@@ -56,6 +56,7 @@ final class UplinkMonitor {
             hasRateEvidence = false;
         }
         lastRecoveryMillis = now;
+        sampledMillis = Scheduler.DISTANT_PAST;
     }
 
     /** Records bytes of a pack from any peer. A relay passes a gap on as fast as it crosses the site's link. */
@@ -113,6 +114,12 @@ final class UplinkMonitor {
     /** Returns whether a handshake or a gap has shown a link of over 400 kbit/s since the last heal began. */
     boolean hasRateEvidence() {
         return hasRateEvidence;
+    }
+
+    /** Returns whether a heal has filled a link that may be so slow that the rooms' handshakes alone overload it. */
+    boolean isSlowLinkFull(long now) {
+        samplePeers(now);
+        return !hasRateEvidence && isHealing(now) && !saturatedSites.isEmpty();
     }
 
     /** Returns whether the link to the site of {@code peer} may be full. Without evidence of a rate, any link may be. */
