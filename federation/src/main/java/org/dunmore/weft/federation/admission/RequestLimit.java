@@ -16,7 +16,7 @@ public final class RequestLimit {
     private static final int REQUESTS_PER_SECOND = 16;
     private static final int REQUEST_BURST = 512;
     private static final int LONG_ROUND_TRIP_WEIGHT = 8;
-    private static final int TIPS_PER_REQUEST = 16;
+    private static final int TIPS_PER_REQUEST = 6;
 
     private final TokenBucket tokens = new TokenBucket(REQUESTS_PER_SECOND, REQUEST_BURST);
 

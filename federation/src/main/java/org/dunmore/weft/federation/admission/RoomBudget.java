@@ -43,7 +43,7 @@ public final class RoomBudget {
     }
 
     /** Counts a pack of events that this server held before it subscribed, and returns whether those exceed the limit. */
-    public boolean recordReplay(int byteCount, long now) {
+    public boolean recordReplay(long byteCount, long now) {
         replayedBytes.spendTokens(now, byteCount);
         return replayedBytes.getAvailableMillis(now) > now;
     }

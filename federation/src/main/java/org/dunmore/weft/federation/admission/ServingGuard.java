@@ -56,6 +56,11 @@ public final class ServingGuard {
         return resumeMillis;
     }
 
+    /** Returns how long a pack of {@code byteCount} takes at the least rate. */
+    public static long getLongestDelayMillis(int byteCount) {
+        return byteCount / (INITIAL_RATE >> MAX_REPETITION_COUNT);
+    }
+
     private void expireMemory(long now) {
         if (now >= memoryEndMillis) {
             memoryEndMillis = now + MEMORY_MILLIS;

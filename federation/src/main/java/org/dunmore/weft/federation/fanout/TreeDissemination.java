@@ -138,7 +138,7 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public boolean comparesLinks() {
         int siteCount = topology.getRemoteSites().size();
-        return getSiteRank() == 0 && siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered;
+        return siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered;
     }
 
     /** Any member can win with an event that it has shown to nobody else, so only this server's own choices count. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.fetch;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,9 @@ public final class FetchScheduler {
 
     private static final int SLOW_START_PERIODS = 2;
     private static final int SATURATED_WAIT_FACTOR = 4;
+    /** A report of a gap crosses a site's tree within this time. */
+    private static final long REPORT_DELAY_MILLIS = 250;
+
     /** A bridge may be the only path, and its server has already waited for the others of its site. */
     private static final int MAX_BRIDGE_RANK = 2;
 
@@ -68,8 +72,12 @@ public final class FetchScheduler {
             Set<String> unusedSites) {}
 
     private final Backoff slowTrials = new Backoff(SATURATED_WAIT_FACTOR * MAX_WAIT_MILLIS, 16 * MAX_WAIT_MILLIS);
-    private @Nullable FetchSource lastTrial;
+    private final List<FetchSource> trials = new ArrayList<>();
+    private long lastReportMillis = Scheduler.DISTANT_PAST;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
+    /** When the present series of reports began. A liar's series is older than the gap, and so delays no trial. */
+    private long firstReportMillis = Scheduler.DISTANT_PAST;
+
     private long gapPackIntervalMillis;
     private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
 
@@ -79,6 +87,12 @@ public final class FetchScheduler {
         gapPackIntervalMillis =
                 intervalMillis < MAX_WAIT_MILLIS ? Math.max(intervalMillis, gapPackIntervalMillis / 2) : 0;
         lastGapPackMillis = now;
+    }
+
+    /** Records that a stream or a tree neighbor claims that a large gap is on its way. */
+    public void recordGapReport(long now) {
+        firstReportMillis = now - lastReportMillis < MAX_WAIT_MILLIS ? firstReportMillis : now;
+        lastReportMillis = now;
     }
 
     /** Returns the size of an event in the last large pack. */
@@ -96,6 +110,8 @@ public final class FetchScheduler {
 
     /** Starts the trials that are due. */
     public void startTrials(List<Candidate> candidates, RoomState room, long now) {
+        trials.removeIf(source -> !source.isOnTrial());
+
         candidates.sort(Comparator.comparingInt((Candidate candidate) -> candidate.source.getLossCount())
                 .thenComparing(Candidate::relation)
                 .thenComparingInt(Candidate::siteRank)
@@ -108,7 +124,7 @@ public final class FetchScheduler {
                 source.startTrial(reason, now);
             } else if (reason != null && !isBlockedByTrial(source, now)) {
                 source.startTrial(reason, now);
-                lastTrial = source;
+                trials.add(source);
                 if (reason == FetchReason.SLOW_SOURCE && source.getPeer().isShared()) {
                     slowTrials.recordFailure(now);
                 }
@@ -116,12 +132,15 @@ public final class FetchScheduler {
         }
     }
 
-    /** One trial runs at a time, but one source's false claim does not delay a source with fewer losses. */
+    /** One trial runs at a time, for a period or while its pack arrives. But a false claim does not delay a source with fewer losses. */
     private boolean isBlockedByTrial(FetchSource source, long now) {
-        return lastTrial != null
-                && lastTrial.isOnTrial()
-                && lastTrial.getLossCount() <= source.getLossCount()
-                && now - lastTrial.getTrialStartMillis() < source.getPeer().getPeriodMillis();
+        Peer peer = source.getPeer();
+        return trials.stream().anyMatch(trial -> {
+            boolean usesLink =
+                    trial.isReceiving(now) && trial.getPeer().getSite().equals(peer.getSite());
+            return trial.getLossCount() <= source.getLossCount()
+                    && now - trial.getTrialStartMillis() < (usesLink ? MAX_WAIT_MILLIS / 2 : peer.getPeriodMillis());
+        });
     }
 
     private @Nullable FetchReason findReason(Candidate candidate, RoomState room, long now) {
@@ -150,26 +169,32 @@ public final class FetchScheduler {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }
-        // The servers of a site share its links, so they take turns by rank. Twice as many start in each turn.
-        double turn = (lastResort ? 3 : 1) + StrictMath.log1p(getRank(candidate, room)) / StrictMath.log(2);
-        boolean mayBeLarge = target != null || (room.gapReported && lastResort);
-        long turnMillis = periodMillis;
-        if (room.gapReported && mayBeLarge) {
-            // A relay passes on only whole packs, and one pack can fill a slow link for long.
-            turnMillis = Math.max(
-                    (peer.isShared() && peer.isPathSaturated() ? SATURATED_WAIT_FACTOR : 1) * periodMillis,
-                    2 * gapPackIntervalMillis);
-        }
-        long waitMillis = (long) (turn * turnMillis)
-                + room.relayDelayMillis
-                + Math.max(
-                        room.gapReported ? periodMillis : 0, mayBeLarge && !peer.isOverWan() ? RELAY_PAUSE_MILLIS : 0);
-        long progressMillis =
+        long storedMillis =
                 target == null ? lastGapPackMillis : Math.min(lastGapPackMillis, target.getLastProgressMillis());
-        if (candidate.relation != Relation.OFFER) {
-            progressMillis = Math.max(progressMillis, Math.max(candidate.missingSinceMillis, room.lastBusyMillis));
+        long progressMillis = candidate.relation == Relation.OFFER
+                ? storedMillis
+                : Math.max(storedMillis, Math.max(candidate.missingSinceMillis, room.lastBusyMillis));
+        long firstTurnMillis = progressMillis + room.relayDelayMillis + (lastResort ? 3 : 1) * periodMillis;
+        int rank = getRank(candidate, room);
+        double rankLog = StrictMath.log1p(rank) / StrictMath.log(2);
+        if (target == null && !((lastResort || rank > 0) && now - lastReportMillis < MAX_WAIT_MILLIS)) {
+            // Nobody reports a small gap, so the servers of a site take turns. Twice as many start in each.
+            return now >= firstTurnMillis + (rankLog + (room.gapReported ? 1 : 0)) * periodMillis;
         }
-        return now - progressMillis >= waitMillis;
+        firstTurnMillis += peer.isOverWan() ? 0 : RELAY_PAUSE_MILLIS;
+        if (!room.gapReported
+                && now >= Math.max(firstTurnMillis, lastReportMillis) + 2 * rankLog * REPORT_DELAY_MILLIS) {
+            // The first server of the site to subscribe reports the gap to the others.
+            return true;
+        }
+        // A relay passes on only whole packs, and one pack can fill a slow link for long.
+        long turnMillis = Math.max(
+                (peer.isShared() && peer.isPathSaturated() ? SATURATED_WAIT_FACTOR : 1) * periodMillis,
+                2 * gapPackIntervalMillis);
+        // One more server starts in each turn, since each further stream delays the first pack of all others.
+        return now >= firstTurnMillis + turnMillis * ((lastResort ? 3 : 1) + rankLog)
+                && now - Math.max(firstReportMillis, storedMillis)
+                        >= Math.min(rank * turnMillis, MAX_WAIT_MILLIS / 2 + rank * REPORT_DELAY_MILLIS);
     }
 
     private boolean isUnusedLinkWorthTrying(Candidate candidate, FetchTarget target, RoomState room, long now) {

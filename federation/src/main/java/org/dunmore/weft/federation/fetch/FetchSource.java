@@ -44,6 +44,9 @@ public final class FetchSource {
     private long backoffEndMillis = Scheduler.DISTANT_PAST;
     private int lossCount;
 
+    /** The goodput before the present trial. On a full link, a trial takes part of it and reaches less. */
+    private long goodputBeforeTrial;
+
     public FetchSource(Peer peer, Room room) {
         this.peer = peer;
         this.room = room;
@@ -71,9 +74,9 @@ public final class FetchSource {
         }
     }
 
-    /** Returns whether a pack of {@code byteCount} is worth the link's time. The limit doubles with each loss. */
+    /** Returns whether a first large pack of {@code byteCount} is worth the link's time. The limit doubles with each loss. */
     public boolean admitsPack(int byteCount) {
-        return state != State.TRIAL || byteCount <= (long) TRIAL_PACK_BYTES << lossCount;
+        return byteCount <= (long) TRIAL_PACK_BYTES << lossCount;
     }
 
     /** Records a stored pack, and returns whether it wins the trial. */
@@ -93,7 +96,28 @@ public final class FetchSource {
         return current != null && current.getLastProgressMillis() > trialStartMillis;
     }
 
-    /** Ends a trial without a pack, and a fetch whose lease is over unless it {@code expectsMore}. */
+    /** Returns how many events of the target are missing. */
+    public int countMissingEvents(long now) {
+        FetchTarget current = measureTarget(now);
+        return current == null ? 0 : (int) Math.min(Integer.MAX_VALUE, current.getMissingCount());
+    }
+
+    /** Returns the events a second that a stream from this peer must exceed to be of use. */
+    public long getRivalGoodput(long now) {
+        FetchTarget current = measureTarget(now);
+        return current == null ? 0 : Math.max(isOnTrial() ? goodputBeforeTrial : 0, current.getGoodput(now));
+    }
+
+    boolean isReceiving(long now) {
+        return lastPackMillis > trialStartMillis && now - lastPackMillis < TRIAL_PERIODS * peer.getPeriodMillis();
+    }
+
+    /** Records part of a pack. A trial that ended now would discard it, and the next would start from its first byte. */
+    public void recordChunk(long now) {
+        lastPackMillis = state == State.TRIAL ? now : lastPackMillis;
+    }
+
+    /** Ends a silent trial, and a fetch whose lease is over unless it {@code expectsMore}. */
     public void expireFetch(boolean expectsMore, long now) {
         boolean timedOut = now - lastPackMillis >= (TRIAL_PERIODS * peer.getPeriodMillis()) << lossCount;
         if (state == State.TRIAL && timedOut) {
@@ -122,6 +146,7 @@ public final class FetchSource {
         lossCount = now - backoffEndMillis > MAX_BACKOFF_MILLIS ? 0 : lossCount;
         state = State.TRIAL;
         reason = trialReason;
+        goodputBeforeTrial = target == null || trialReason == FetchReason.STALLED_SOURCE ? 0 : target.getGoodput(now);
         trialStartMillis = now;
         lastPackMillis = now;
     }

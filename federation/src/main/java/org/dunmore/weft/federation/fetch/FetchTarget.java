@@ -67,6 +67,10 @@ public final class FetchTarget {
         return lastProgressMillis;
     }
 
+    long getGoodput(long now) {
+        return goodput.getRatePerSecond(now);
+    }
+
     long estimateRemainingMillis(long now) {
         return missingCount * 1000 / Math.max(1, goodput.getRatePerSecond(now));
     }

@@ -26,7 +26,7 @@ public interface Dissemination {
     /** Returns how many members of its own site rank above {@code peer}, or 0 if it is not at another site. */
     int getRankInSite(Peer peer);
 
-    /** Returns whether this server tries the links to several sites for one gap, on behalf of its own site. */
+    /** Returns whether this server may try the links to several sites for one gap, on behalf of its own site. */
     boolean comparesLinks();
 
     /** Records that {@code winner} delivered events that the tree had not delivered in time. */

@@ -42,8 +42,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Decides whether a stream continues. Each of these calls may close it. */
     interface Listener {
-        /** Returns whether the stream may bring a pack of {@code byteCount}, and ends it if not. */
-        boolean admitPack(int byteCount);
+        /** Returns whether the stream may go on with {@code chunk}, and ends it if not. */
+        boolean admitChunk(PackChunk chunk);
 
         void recordImport(int eventCount, int byteCount, PackImport packImport);
 
@@ -101,6 +101,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private int uncreditedBytes;
     private int queuedEventCount;
     private boolean lastPackUseful = true;
+    private boolean deliveredEvents;
     private long lastChunkMillis;
     private long caughtUpMillis = Scheduler.NEVER;
 
@@ -142,6 +143,15 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
                 MAX_WINDOW_BYTES);
     }
 
+    /** Reports a gap of {@code eventCount} before its first chunk, so that no other server of the site requests it. */
+    void expectGap(int eventCount) {
+        if (eventCount > 0) {
+            backlogCount = eventCount;
+            largeGap = true;
+            timer.wakeNow();
+        }
+    }
+
     void receiveChunk(PackChunk chunk) {
         int end = chunk.offset() + chunk.bytes().length;
         int minLength = chunk.packLength() > PackChunk.MAX_BYTES ? PackChunk.MIN_BYTES : PackChunk.MAX_BYTES;
@@ -152,7 +162,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
                     "chunk of " + chunk.bytes().length + " bytes is too short or exceeds its pack");
         }
         lastChunkMillis = local.getNow();
-        if (!listener.admitPack(chunk.packLength())) {
+        if (!listener.admitChunk(chunk)) {
             return;
         }
         recordProgress(chunk);
@@ -216,6 +226,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     void recordPack(boolean useful) {
         lastPackUseful = useful;
+        deliveredEvents |= useful;
     }
 
     boolean isCaughtUp() {
@@ -233,7 +244,13 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (!largeGap) {
             return receivesFrame && !isCaughtUp() && link.getPeer().isOverWan();
         }
-        return lastPackUseful && (receivesFrame || hasQueuedItems() || lastChunkMillis > activeSinceMillis);
+        // On a LAN the first pack follows its claim at once, so the claim alone need not be believed.
+        return lastPackUseful
+                && (deliveredEvents
+                        || hasQueuedItems()
+                        || link.getPeer().isOverWan()
+                        || link.getPeer().isShared())
+                && (receivesFrame || hasQueuedItems() || lastChunkMillis > activeSinceMillis);
     }
 
     /** Returns whether the peer claims that a large gap is on its way through this stream. */

@@ -62,6 +62,10 @@ final class InboundStreams {
         }
     }
 
+    int getEventBytes() {
+        return fetchScheduler.getEventBytes();
+    }
+
     int countServersOnLinkTo(Peer peer) {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }

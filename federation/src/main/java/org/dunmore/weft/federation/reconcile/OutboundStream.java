@@ -16,6 +16,7 @@ import org.dunmore.weft.federation.admission.ServingGuard;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
@@ -52,7 +53,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private final Connection connection;
     private final Subscribe request;
     private final PeerHoldings holdings;
-    private final long startMillis;
+    private long startMillis;
     /** The log's length at the request. A client may have had these events confirmed before they became sendable. */
     private final int requestedLength;
 
@@ -384,7 +385,17 @@ final class OutboundStream implements Connection.StreamWorker {
         if (end == bytes.length) {
             pendingPack = null;
             connection.finishChunking(this);
+            if (bytes.length >= PackSizes.MIN_GAP_PACK_BYTES && isRedundantCopy()) {
+                startMillis = local.getNow() + ServingGuard.getLongestDelayMillis(bytes.length);
+                local.context().scheduler().scheduleAction(startMillis, this::scheduleWork);
+            }
         }
         return CHUNK_COST;
+    }
+
+    /** The other servers of its site do not rely on a peer on probation, so they take a copy that it can have too. */
+    private boolean isRedundantCopy() {
+        Peer peer = connection.getPeer();
+        return peer.isShared() && peer.isOnProbation(local.getNow());
     }
 }

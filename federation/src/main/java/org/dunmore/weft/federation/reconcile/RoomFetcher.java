@@ -50,6 +50,9 @@ final class RoomFetcher implements Subscription.Listener {
     /** Starts the trials that are due, and returns whether any announced event is still missing. */
     boolean updateFetches(
             Collection<RoomLink> links, long lastStallMillis, long lastBusyMillis, boolean gapReported, long now) {
+        if (gapReported) {
+            scheduler.recordGapReport(now);
+        }
         List<Candidate> candidates = new ArrayList<>();
         boolean anyMissing = false;
         for (RoomLink link : links) {
@@ -110,7 +113,8 @@ final class RoomFetcher implements Subscription.Listener {
                     && stream.link.getPeer().isShared()
                     && other.isOnTrial()
                     && other.getReason() == FetchReason.STALLED_SOURCE
-                    && other.hasProgressed(now)) {
+                    && other.hasProgressed(now)
+                    && stream.getBytesPerSecond() <= other.getRivalGoodput(now) * eventBytes) {
                 subscription.yieldStream();
             }
         }
@@ -188,7 +192,14 @@ final class RoomFetcher implements Subscription.Listener {
 
     private Set<String> findUnusedSites(Collection<RoomLink> links) {
         Set<String> sites = new HashSet<>();
-        if (tree.comparesLinks()) {
+        // A server that has gone around the top server of its site takes over that one's task.
+        boolean suppliesSite = tree.getSiteRank() == 0
+                || links.stream()
+                        .anyMatch(link -> link.getPeer().isShared()
+                                && link.getSubscription().isFetching()
+                                && !link.getSubscription().source.isOnTrial()
+                                && link.getSubscription().reportsGap());
+        if (suppliesSite && tree.comparesLinks()) {
             links.stream().map(RoomLink::getPeer).filter(Peer::isShared).forEach(peer -> sites.add(peer.getSite()));
             links.stream()
                     .filter(link -> !link.getSubscription().isIdle()

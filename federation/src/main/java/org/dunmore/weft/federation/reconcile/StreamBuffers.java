@@ -17,7 +17,7 @@ final class StreamBuffers {
     /** The chunks of a closed stream are in flight for this many periods, and a slow link then drains a socket's buffer. */
     private static final int IN_FLIGHT_PERIODS = 2;
 
-    private static final int MAX_LATE_BYTES = 256 << 10;
+    private static final int MAX_LATE_BYTES = 96 << 10;
 
     /** The state of a connection that has had a stream. */
     private static final class ConnectionState {

@@ -1,9 +1,11 @@
 package org.dunmore.weft.federation.reconcile;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.RoomId;
@@ -13,11 +15,13 @@ import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchSource;
+import org.dunmore.weft.federation.fetch.RateComparison;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -37,6 +41,7 @@ public final class Subscription implements InboundStream.Listener {
     private static final double MAX_TREE_DUPLICATE_SHARE = 2 / 3.0;
 
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
+    private static final int REPLAY_SAMPLE_COUNT = 8;
 
     /** Takes the outcomes of one subscription that concern the room's other subscriptions. */
     interface Listener {
@@ -67,6 +72,10 @@ public final class Subscription implements InboundStream.Listener {
     /** Whether the tree's stream stays closed, because another source is ahead of it in the present gap. */
     private boolean overtaken;
 
+    /** Whether the last pack of several chunks came before those of other sources. */
+    private boolean ahead;
+
+    private RateComparison rateComparison = new RateComparison();
     private boolean needsHeads;
     private boolean awaitsHeads;
     private Set<ServerKey> suspectedForkOrigins = Set.of();
@@ -171,13 +180,27 @@ public final class Subscription implements InboundStream.Listener {
     }
 
     @Override
-    public boolean admitPack(int byteCount) {
-        boolean admitted =
-                link.isTreeEdge() || joinCallback != null || !peer.isShared() || source.admitsPack(byteCount);
-        if (!admitted) {
-            restartStream();
+    public boolean admitChunk(PackChunk chunk) {
+        if (!peer.isShared() || joinCallback != null || chunk.packLength() <= PackChunk.MAX_BYTES) {
+            return true;
         }
-        return admitted;
+        if (!link.isTreeEdge() && !ahead && !source.admitsPack(chunk.packLength())) {
+            restartStream();
+            return false;
+        }
+        long now = local.getNow();
+        source.recordChunk(now);
+        long rivalRate = ahead ? 0 : source.getRivalGoodput(now) * streams.getEventBytes();
+        if (rateComparison.recordChunk(chunk.bytes().length, rivalRate, getWindowMillis(), now)) {
+            yieldStream();
+            return false;
+        }
+        return true;
+    }
+
+    /** Returns the time over which the stream is compared with other sources. */
+    private long getWindowMillis() {
+        return peer.isShared() ? UpdateTimer.BUSY_INTERVAL_MILLIS + 2L * peer.getMinRoundTripMillis() : 0;
     }
 
     /** Closes the stream for as long as another source delivers the present gap. */
@@ -264,18 +287,19 @@ public final class Subscription implements InboundStream.Listener {
         boolean useful = 2 * newCount >= eventCount;
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful);
+        ahead = byteCount > PackChunk.MAX_BYTES ? useful : ahead;
         if (useful && gapPack) {
             listener.handleGapPack(peer, byteCount / eventCount, now);
         }
         if (source.recordPack(useful, now)) {
             listener.handleWonTrial(peer);
         }
-        boolean predatesStream = newCount == 0
-                && packImport.getDuplicatePositions().intStream().allMatch(position -> position < stream.openedLength);
+
         // Before CAUGHT_UP, duplicates that the heads did not show, as of old forks, would come again after a restart.
         boolean avoidable = stream.isCaughtUp()
                 || packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= stream.openedLength);
-        if (predatesStream && avoidable && budget.recordReplay(byteCount, now)) {
+        if (isReplay(stream, packImport)
+                && budget.recordReplay((long) byteCount * streams.countServersOnLinkTo(peer), now)) {
             recordProvenFault("replayed events that the subscription had excluded");
             return;
         }
@@ -283,13 +307,29 @@ public final class Subscription implements InboundStream.Listener {
         boolean counted = avoidable && (gapPack || !link.isTreeEdge());
         stream.duplicates.recordPack(byteCount, eventCount, counted ? eventCount - newCount : 0);
         double maxShare = link.isTreeEdge() ? MAX_TREE_DUPLICATE_SHARE : MAX_FETCH_DUPLICATE_SHARE;
-        long windowMillis = peer.isShared() ? UpdateTimer.BUSY_INTERVAL_MILLIS + 2L * peer.getMinRoundTripMillis() : 0;
-        if (stream.duplicates.hasLost(maxShare, windowMillis, local.room().getLength(), now)) {
+
+        if (stream.duplicates.hasLost(maxShare, getWindowMillis(), local.room().getLength(), now)) {
             if (source.isActive()) {
                 listener.handleDuplicates(source, now);
             }
             yieldStream();
         }
+    }
+
+    /** Returns whether a pack has only events that the heads excluded. A fork explains that for one origin. */
+    private boolean isReplay(InboundStream stream, PackImport packImport) {
+        IntList positions = packImport.getDuplicatePositions();
+        Room room = local.room();
+        return packImport.getNewCount() == 0
+                && suspectedForkOrigins.isEmpty()
+                && positions.intStream().allMatch(position -> position < stream.openedLength)
+                && IntStream.range(0, REPLAY_SAMPLE_COUNT)
+                                .map(index -> positions.getInt(index * positions.size() / REPLAY_SAMPLE_COUNT))
+                                .mapToObj(position -> room.getOrigin(room.getEvent(position)))
+                                .filter(origin -> origin.getBranches().size() == 1)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     @Override
@@ -398,9 +438,14 @@ public final class Subscription implements InboundStream.Listener {
 
     private void openInbound(Connection current) {
         LOG.debug("{}: subscribing to {} at {}: {}", local.getServerName(), roomId, peer.getName(), getReason());
+        ahead = false;
+        rateComparison = new RateComparison();
         byte[] prefix = streams.takePartialPack();
         inbound = streams.openStream(link, this, current, prefix);
 
+        if (peer.isShared()) {
+            inbound.expectGap(source.countMissingEvents(local.getNow()));
+        }
         ResumePoint resumePoint = null;
         if (prefix != null) {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));

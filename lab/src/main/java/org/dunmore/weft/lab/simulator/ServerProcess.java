@@ -291,7 +291,7 @@ public final class ServerProcess implements TimeSource {
                 });
             case Effect.SetReading(long id, boolean enabled) ->
                 applyToConnection(id, connection -> connection.setReading(enabled));
-            case Effect.RefuseInput(long id) -> applyToConnection(id, connection -> connection.setReading(false));
+            case Effect.RefuseInput(long id) -> applyToConnection(id, SimulatedConnection::refuseInput);
             case Effect.Close(long id) -> applyToConnection(id, connection -> connection.close(true));
             case Effect.Sync(long token) -> runAfterSync(() -> protocol.onSynced(token));
             case Effect.Compute(Runnable task, Runnable completion) ->

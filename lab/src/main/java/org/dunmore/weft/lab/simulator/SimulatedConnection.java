@@ -71,6 +71,11 @@ final class SimulatedConnection implements TcpSocket.Listener {
         socket.flush();
     }
 
+    void refuseInput() {
+        socket.closeReceiveWindow();
+        setReading(false);
+    }
+
     void setReading(boolean enabled) {
         reading = enabled;
         updateReading();

@@ -19,6 +19,7 @@ final class TcpSocket {
     private static final int PACKET_PAYLOAD_BYTES = 1448;
     private static final int MAX_SEGMENT_BYTES = 44 * PACKET_PAYLOAD_BYTES;
     private static final int MIN_WINDOW_BYTES = 4 * PACKET_PAYLOAD_BYTES;
+    private static final int INITIAL_WINDOW_BYTES = 10 * PACKET_PAYLOAD_BYTES;
     private static final int MAX_WINDOW_BYTES = 4 << 20;
 
     /** The initial window of packaging/initial-window.sh, which a server uses after its probe. */
@@ -79,7 +80,8 @@ final class TcpSocket {
     private boolean lossPending;
     private boolean probed;
     private int retryCount;
-    private int windowBytes = 10 * PACKET_PAYLOAD_BYTES;
+    private int windowBytes = INITIAL_WINDOW_BYTES;
+    private int receiveBufferBytes = RECEIVE_BUFFER_BYTES;
 
     // Offsets in the stream that this end sends. Each is at most the one before it.
     private long queuedOffset;
@@ -153,6 +155,11 @@ final class TcpSocket {
         }
     }
 
+    /** With the least SO_RCVBUF the kernel drops further data, so the other end sends one flight and backs off. */
+    void closeReceiveWindow() {
+        receiveBufferBytes = INITIAL_WINDOW_BYTES;
+    }
+
     void setReading(boolean enabled) {
         reading = enabled;
         TcpSocket sender = peer;
@@ -197,7 +204,8 @@ final class TcpSocket {
     }
 
     private boolean isPeerBufferFull() {
-        return !requireNonNull(peer).reading && sentOffset - unreadRecords.element().endOffset > RECEIVE_BUFFER_BYTES;
+        return !requireNonNull(peer).reading
+                && sentOffset - unreadRecords.element().endOffset > peer.receiveBufferBytes;
     }
 
     private void transmitSegment(Segment segment) {
