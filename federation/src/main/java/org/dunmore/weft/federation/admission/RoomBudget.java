@@ -44,7 +44,7 @@ public final class RoomBudget {
 
     /** Counts a pack of events that this server held before it subscribed, and returns whether those exceed the limit. */
     public boolean recordReplay(long byteCount, long now) {
-        replayedBytes.spendTokens(now, byteCount);
+        replayedBytes.spendTokens(now, (double) byteCount);
         return replayedBytes.getAvailableMillis(now) > now;
     }
 

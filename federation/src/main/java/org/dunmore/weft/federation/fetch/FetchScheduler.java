@@ -20,6 +20,9 @@ public final class FetchScheduler {
     private static final long MAX_WAIT_MILLIS = 40_000;
     /** A gap of this size takes 4 s on 1 Mbit/s, so other links are tried before its goodput is known. */
     private static final int IMMEDIATE_TRIAL_BYTES = 500_000;
+    /** A shorter path leaves slow start at once, so an early trial gains little. */
+    private static final int MIN_IMMEDIATE_ROUND_TRIP_MILLIS = 25;
+
     /** A relay that is short of CPU pauses for this long between two packs. */
     private static final long RELAY_PAUSE_MILLIS = 3000;
 
@@ -56,7 +59,6 @@ public final class FetchScheduler {
      *
      * @param lastStallMillis when this process last resumed after a pause
      * @param lastBusyMillis when this server last lacked the CPU to store what it had received
-     * @param relayDelayMillis how long relays that are slow, and do not withhold, have lately needed
      * @param gapReported whether a stream or a tree neighbor claims that a large gap is on its way
      * @param sourceOverdue whether a peer that was delivering a gap has stopped responding
      * @param siteRank how many reachable members of this server's site rank above it
@@ -65,7 +67,7 @@ public final class FetchScheduler {
     public record RoomState(
             long lastStallMillis,
             long lastBusyMillis,
-            long relayDelayMillis,
+
             boolean gapReported,
             boolean sourceOverdue,
             int siteRank,
@@ -151,7 +153,9 @@ public final class FetchScheduler {
         if (candidate.relation == Relation.ON_PROBATION) {
             return null;
         }
-        if (target != null && room.lastBusyMillis < now && isUnusedLinkWorthTrying(candidate, target, room, now)) {
+        if (target != null
+                && now - room.lastBusyMillis >= candidate.source.getPeer().getPeriodMillis() / 2
+                && isUnusedLinkWorthTrying(candidate, target, room, now)) {
             return FetchReason.UNUSED_LINK;
         }
         return isSlow(candidate, target, room, now) ? FetchReason.SLOW_SOURCE : null;
@@ -174,7 +178,7 @@ public final class FetchScheduler {
         long progressMillis = candidate.relation == Relation.OFFER
                 ? storedMillis
                 : Math.max(storedMillis, Math.max(candidate.missingSinceMillis, room.lastBusyMillis));
-        long firstTurnMillis = progressMillis + room.relayDelayMillis + (lastResort ? 3 : 1) * periodMillis;
+        long firstTurnMillis = progressMillis + (lastResort ? 3 : 1) * periodMillis;
         int rank = getRank(candidate, room);
         double rankLog = StrictMath.log1p(rank) / StrictMath.log(2);
         if (target == null && !((lastResort || rank > 0) && now - lastReportMillis < MAX_WAIT_MILLIS)) {
@@ -203,7 +207,8 @@ public final class FetchScheduler {
         return room.unusedSites.contains(peer.getSite())
                 && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
                 && (goodputKnown
-                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES && peer.isOverWan()));
+                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES
+                                && peer.getMinRoundTripMillis() >= MIN_IMMEDIATE_ROUND_TRIP_MILLIS));
     }
 
     /** Only a trial tells a trickling source from a slow link, unless the link shows a queue. */

@@ -27,7 +27,7 @@ final class RoomFetcher implements Subscription.Listener {
     private final FetchScheduler scheduler;
     private final Dissemination tree;
     private final ReadRights rights;
-    private final LoadBudgets loadBudgets;
+
     private final InboundStreams streams;
     private final Map<Peer, RoomLink> linksByPeer;
     private @Nullable Peer lastGapSource;
@@ -36,7 +36,6 @@ final class RoomFetcher implements Subscription.Listener {
             FetchScheduler scheduler,
             Dissemination tree,
             ReadRights rights,
-            LoadBudgets loadBudgets,
             InboundStreams streams,
             Map<Peer, RoomLink> linksByPeer) {
         this.scheduler = scheduler;
@@ -44,7 +43,6 @@ final class RoomFetcher implements Subscription.Listener {
         this.linksByPeer = linksByPeer;
         this.tree = tree;
         this.rights = rights;
-        this.loadBudgets = loadBudgets;
     }
 
     /** Starts the trials that are due, and returns whether any announced event is still missing. */
@@ -87,11 +85,10 @@ final class RoomFetcher implements Subscription.Listener {
                     new FetchScheduler.RoomState(
                             lastStallMillis,
                             lastBusyMillis,
-                            loadBudgets.getFetchDelayMillis(now),
                             gapReported,
                             isGapSourceSilent(gapReported, now),
                             tree.getSiteRank(),
-                            findUnusedSites(links)),
+                            findUnusedSites(links, now)),
                     now);
         }
         return anyMissing;
@@ -147,13 +144,6 @@ final class RoomFetcher implements Subscription.Listener {
         }
     }
 
-    @Override
-    public void handleDuplicates(FetchSource source, long now) {
-        if (source.getLossCount() == 0 && source.getReason() == FetchReason.STALLED_SOURCE) {
-            loadBudgets.recordOvertakenStream(now);
-        }
-    }
-
     private RoomLink getLink(Peer peer) {
         return requireNonNull(linksByPeer.get(peer));
     }
@@ -190,24 +180,33 @@ final class RoomFetcher implements Subscription.Listener {
         return link.getState().getMode() == LinkMode.NONE ? Relation.CONNECTED : Relation.NEIGHBOR;
     }
 
-    private Set<String> findUnusedSites(Collection<RoomLink> links) {
+    private Set<String> findUnusedSites(Collection<RoomLink> links, long now) {
         Set<String> sites = new HashSet<>();
-        // A server that has gone around the top server of its site takes over that one's task.
-        boolean suppliesSite = tree.getSiteRank() == 0
-                || links.stream()
-                        .anyMatch(link -> link.getPeer().isShared()
-                                && link.getSubscription().isFetching()
-                                && !link.getSubscription().source.isOnTrial()
-                                && link.getSubscription().reportsGap());
-        if (suppliesSite && tree.comparesLinks()) {
-            links.stream().map(RoomLink::getPeer).filter(Peer::isShared).forEach(peer -> sites.add(peer.getSite()));
-            links.stream()
-                    .filter(link -> !link.getSubscription().isIdle()
-                            || (link.getState().isTreeEdge()
-                                    && !link.getSubscription().isOvertaken()))
+        if (!tree.comparesLinks()) {
+            return sites;
+        }
+        List<RoomLink> farLinks =
+                links.stream().filter(link -> link.getPeer().isShared()).toList();
+        // Whichever server brings a gap into its site also chooses the link.
+        if (tree.getSiteRank() == 0
+                || farLinks.stream().anyMatch(link -> link.getSubscription().isAhead())) {
+            farLinks.forEach(link -> sites.add(link.getPeer().getSite()));
+            farLinks.stream()
+                    .filter(link -> usesLink(link, now))
                     .forEach(link -> sites.remove(link.getPeer().getSite()));
         }
         return sites;
+    }
+
+    /** An idle stream does not count, since its peer may withhold. */
+    private static boolean usesLink(RoomLink link, long now) {
+        Subscription subscription = link.getSubscription();
+        InboundStream stream = subscription.getInbound();
+        if (stream == null) {
+            return subscription.isFetching() || (link.getState().isTreeEdge() && !subscription.isOvertaken());
+        }
+        return stream.reportsGap()
+                || now - stream.openedMillis < 2 * link.getPeer().getPeriodMillis();
     }
 
     /** A stream that is idle although its own peer has announced more has been misled by a fork, or withholds. */

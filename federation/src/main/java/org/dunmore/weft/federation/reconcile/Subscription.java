@@ -49,8 +49,6 @@ public final class Subscription implements InboundStream.Listener {
         void handleGapPack(Peer peer, int eventBytes, long now);
 
         void handleWonTrial(Peer peer);
-
-        void handleDuplicates(FetchSource source, long now);
     }
 
     final FetchSource source;
@@ -106,6 +104,10 @@ public final class Subscription implements InboundStream.Listener {
     /** Returns whether this server follows the peer outside the tree, because the tree did not deliver. */
     public boolean isFetching() {
         return source.isActive();
+    }
+
+    boolean isAhead() {
+        return ahead && reportsGap();
     }
 
     boolean isOvertaken() {
@@ -308,10 +310,10 @@ public final class Subscription implements InboundStream.Listener {
         stream.duplicates.recordPack(byteCount, eventCount, counted ? eventCount - newCount : 0);
         double maxShare = link.isTreeEdge() ? MAX_TREE_DUPLICATE_SHARE : MAX_FETCH_DUPLICATE_SHARE;
 
-        if (stream.duplicates.hasLost(maxShare, getWindowMillis(), local.room().getLength(), now)) {
-            if (source.isActive()) {
-                listener.handleDuplicates(source, now);
-            }
+        // While new packs wait for the CPU, no further stream can shorten the gap.
+        long windowMillis = !useful && source.isActive() && streams.hasQueuedPacks() ? 0 : getWindowMillis();
+        if (stream.duplicates.hasLost(maxShare, windowMillis, local.room().getLength(), now)) {
+
             yieldStream();
         }
     }
