@@ -2,9 +2,19 @@ package org.dunmore.weft.lab.scenario;
 
 import static org.dunmore.weft.lab.scenario.RunContext.convertToSeconds;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.dunmore.weft.lab.cluster.IndexRanges;
+import org.dunmore.weft.lab.load.Accounts;
 import org.dunmore.weft.lab.load.Gap;
+import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.matrix.MatrixClient;
+import org.dunmore.weft.lab.scenario.ConvergenceWaiter.ServerResult;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The figures of one {@code await_convergence} step. Times are on the run clock. */
@@ -15,13 +25,15 @@ record AwaitReport(
         long clientsEndMicros,
         List<HostFigures> hosts) {
 
+    private static final int MAX_SLOWEST_ROOM_COUNT = 40;
+
     record HostFigures(UsageMeter.Usage usage, Gap gap, CrossingBytes.Counts bytes) {}
 
     double getSeconds() {
         return convertToSeconds(servers.endMicros() - clockStartMicros);
     }
 
-    ObjectNode formatJson() {
+    ObjectNode formatJson(Accounts accounts) {
         Gap gap = heal.gap();
         long missingEventCount = gap.missingEventCount();
         long contactBytes =
@@ -53,9 +65,31 @@ record AwaitReport(
         }
         RunReport.putUsage(json, hosts.stream().map(HostFigures::usage).toList());
         ObjectNode serverSeconds = json.putObject("server_seconds");
-        servers.serverEndMicros()
-                .forEach((server, micros) ->
-                        serverSeconds.put(server.toString(), convertToSeconds(micros - clockStartMicros)));
+        servers.serverResults()
+                .forEach(result -> serverSeconds.put(Integer.toString(result.server()), getSeconds(result)));
+        addSlowestRooms(json.putArray("slowest_rooms"), accounts);
         return json;
+    }
+
+    private double getSeconds(ServerResult result) {
+        return convertToSeconds(result.endMicros() - clockStartMicros);
+    }
+
+    private void addSlowestRooms(ArrayNode array, Accounts accounts) {
+        Map<Integer, List<ServerResult>> resultsByRoom = servers.serverResults().stream()
+                .filter(result -> result.lastMissingRoom() != EventProbe.NO_ROOM)
+                .sorted(Comparator.comparingLong(ServerResult::endMicros).reversed())
+                .collect(Collectors.groupingBy(ServerResult::lastMissingRoom, LinkedHashMap::new, Collectors.toList()));
+        resultsByRoom.values().stream().limit(MAX_SLOWEST_ROOM_COUNT).forEach(results -> {
+            ServerResult slowest = results.getFirst();
+            Population.Room room = accounts.getPopulation().rooms().get(slowest.lastMissingRoom());
+            array.addObject()
+                    .put("room", room.index())
+                    .put("room_id", accounts.getRoomId(room.index()))
+                    .put("members", IndexRanges.formatIndexes(new TreeSet<>(room.servers())))
+                    .put("slowest_server", slowest.server())
+                    .put("seconds", getSeconds(slowest))
+                    .put("server_count", results.size());
+        });
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,14 +31,13 @@ final class ConvergenceWaiter {
      * When one server served its targets.
      *
      * @param smallRoomsEndMicros the same for the rooms of classes that no step fills
+     * @param lastMissingRoom the room that was incomplete for longest, or {@link EventProbe#NO_ROOM}
      * @param problem empty unless the deadline passed
      */
-    record ServerResult(
-            int server, long endMicros, long smallRoomsEndMicros, boolean hadMissingEvent, String problem) {}
+    record ServerResult(int server, long endMicros, long smallRoomsEndMicros, int lastMissingRoom, String problem) {}
 
     /** @param problems empty unless the deadline passed */
-    record Result(
-            long endMicros, long smallRoomsEndMicros, Map<Integer, Long> serverEndMicros, List<String> problems) {}
+    record Result(long endMicros, long smallRoomsEndMicros, List<ServerResult> serverResults, List<String> problems) {}
 
     /**
      * @param boundaryMicros events confirmed before this time are awaited
@@ -87,7 +87,7 @@ final class ConvergenceWaiter {
             long endMicros = comparison.roundCount() == 1
                     ? result.endMicros
                     : context.hosts().awaitBarrier();
-            return new Result(endMicros, result.smallRoomsEndMicros, result.serverEndMicros, comparison.differences());
+            return new Result(endMicros, result.smallRoomsEndMicros, result.serverResults, comparison.differences());
         }
         if (context.getRooms().stream().noneMatch(this::hasUnreachableOrigins)) {
             return result;
@@ -97,9 +97,9 @@ final class ConvergenceWaiter {
         List<ServerResult> secondResults = probeServers();
         if (!problems.isEmpty()) {
             return new Result(
-                    context.hosts().awaitBarrier(), result.smallRoomsEndMicros, result.serverEndMicros, problems);
+                    context.hosts().awaitBarrier(), result.smallRoomsEndMicros, result.serverResults, problems);
         }
-        return secondResults.stream().anyMatch(ServerResult::hadMissingEvent)
+        return secondResults.stream().anyMatch(second -> second.lastMissingRoom != EventProbe.NO_ROOM)
                 ? summarizeResults(secondResults)
                 : result;
     }
@@ -222,7 +222,11 @@ final class ConvergenceWaiter {
                 server,
                 Math.max(small.endMicros(), large.endMicros()),
                 small.endMicros(),
-                small.hadMissingEvent() || large.hadMissingEvent(),
+                results.stream()
+                        .filter(result -> result.lastMissingRoom() != EventProbe.NO_ROOM)
+                        .max(Comparator.comparingLong(EventProbe.Result::endMicros))
+                        .map(EventProbe.Result::lastMissingRoom)
+                        .orElse(EventProbe.NO_ROOM),
                 problem);
     }
 
@@ -234,8 +238,7 @@ final class ConvergenceWaiter {
                         .mapToLong(ServerResult::smallRoomsEndMicros)
                         .max()
                         .orElse(nowMicros),
-                new TreeMap<>(
-                        results.stream().collect(Collectors.toMap(ServerResult::server, ServerResult::endMicros))),
+                results,
                 results.stream()
                         .map(ServerResult::problem)
                         .filter(problem -> !problem.isEmpty())

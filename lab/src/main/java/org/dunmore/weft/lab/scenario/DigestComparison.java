@@ -13,6 +13,7 @@ import org.dunmore.weft.lab.load.Tasks;
 final class DigestComparison {
     private static final int MAX_CONCURRENT_REQUESTS = 32;
     private static final int POLL_INTERVAL_MILLIS = 100;
+    private static final long PROGRESS_INTERVAL_MICROS = 10_000_000;
 
     /** Servers that must be equal in a room. */
     record Group(int room, List<Integer> servers) {}
@@ -37,6 +38,7 @@ final class DigestComparison {
 
     /** Polls until each group has been equal once, or until {@code deadlineMicros}. */
     static Result awaitEqualDigests(RunContext context, List<Group> groups, long deadlineMicros) throws IOException {
+        long nextProgressMicros = context.clock().getMicros() + PROGRESS_INTERVAL_MICROS;
         for (int roundCount = 1; ; roundCount++) {
             Map<Integer, List<Digest>> digests =
                     new TreeMap<>(context.hosts().gatherElements(readDigests(context, groups), Digest[].class).stream()
@@ -46,16 +48,27 @@ final class DigestComparison {
                             .allMatch(digest ->
                                     !digest.digests.isEmpty() && digest.digests.equals(group.getFirst().digests)));
             if (digests.isEmpty() || context.hosts().awaitBarrier() > deadlineMicros) {
-                List<String> differences = new ArrayList<>();
-                for (Map.Entry<Integer, List<Digest>> entry : digests.entrySet()) {
-                    differences.add("room " + groups.get(entry.getKey()).room + " differs: "
-                            + describeDigests(entry.getValue()));
-                }
-                return new Result(roundCount, differences);
+                return new Result(roundCount, describeDifferences(context, groups, digests));
+            }
+            if (context.clock().getMicros() > nextProgressMicros) {
+                nextProgressMicros += PROGRESS_INTERVAL_MICROS;
+                context.printProgress(digests.size() + " rooms are not equal yet; "
+                        + describeDifferences(context, groups, digests).getLast());
             }
             groups = digests.keySet().stream().map(groups::get).toList();
             context.clock().sleepMillis(POLL_INTERVAL_MILLIS);
         }
+    }
+
+    private static List<String> describeDifferences(
+            RunContext context, List<Group> groups, Map<Integer, List<Digest>> digestsByGroup) {
+        List<String> differences = new ArrayList<>();
+        digestsByGroup.forEach((group, digests) -> {
+            int room = groups.get(group).room;
+            differences.add("room %d (%s) differs: %s"
+                    .formatted(room, context.accounts().getRoomId(room), describeDigests(digests)));
+        });
+        return differences;
     }
 
     private static String describeDigests(List<Digest> digests) {

@@ -16,6 +16,7 @@ import org.dunmore.weft.lab.load.RunClock;
 /** Polls one server through the client API until it serves a set of events, at a cost of one request an interval. */
 final class EventProbe {
     static final int POLL_INTERVAL_MILLIS = 50;
+    static final int NO_ROOM = -1;
 
     /** After a hit, the number of events requested at once grows by this factor, up to the maximum. */
     private static final int BATCH_GROWTH = 8;
@@ -26,9 +27,9 @@ final class EventProbe {
 
     /**
      * @param endMicros when the last event was served, or the deadline passed
-     * @param hadMissingEvent whether any request found its event missing
+     * @param lastMissingRoom the room of the last event that a request found missing, or {@link #NO_ROOM}
      */
-    record Result(long endMicros, boolean hadMissingEvent, List<ExpectedEvent> missingEvents) {}
+    record Result(long endMicros, int lastMissingRoom, List<ExpectedEvent> missingEvents) {}
 
     private EventProbe() {}
 
@@ -47,7 +48,7 @@ final class EventProbe {
                 .sorted(Comparator.comparingLong(ExpectedEvent::confirmedMicros).reversed())
                 .collect(Collectors.toCollection(ArrayDeque::new));
         int batchSize = 1;
-        boolean hadMissingEvent = false;
+        int lastMissingRoom = NO_ROOM;
         while (!remaining.isEmpty() && clock.getMicros() < deadlineMicros) {
             long startMicros = clock.getMicros();
             Map<ExpectedEvent, CompletableFuture<Boolean>> batch = new LinkedHashMap<>();
@@ -62,11 +63,11 @@ final class EventProbe {
             if (batch.isEmpty()) {
                 batchSize = Math.min(batchSize * BATCH_GROWTH, MAX_BATCH_SIZE);
             } else {
-                hadMissingEvent = true;
+                lastMissingRoom = remaining.element().room;
                 batchSize = 1;
                 clock.sleepUntil(startMicros + POLL_INTERVAL_MILLIS * 1000);
             }
         }
-        return new Result(clock.getMicros(), hadMissingEvent, List.copyOf(remaining));
+        return new Result(clock.getMicros(), lastMissingRoom, List.copyOf(remaining));
     }
 }

@@ -60,8 +60,9 @@ final class RunReport {
     /** Returns the report without the checker's violations. Every host must call this method. */
     ObjectNode gatherReport(HostTotals localTotals, LatencyRecorder latencies, double setupSeconds) throws IOException {
         List<HostTotals> totals = context.hosts().gatherValues(localTotals, HostTotals.class);
-        List<ObjectNode> awaitReports =
-                awaits.stream().map(AwaitReport::formatJson).toList();
+        List<ObjectNode> awaitReports = awaits.stream()
+                .map(await -> await.formatJson(context.accounts()))
+                .toList();
         ObjectNode json = MatrixClient.createObject()
                 .put("scenario", context.scenario().name())
                 .put("heal_seconds", findMaximum(awaitReports, "seconds"))

@@ -453,8 +453,9 @@ final class StepExecutor {
         ConvergenceWaiter.Result firstResult = earlyResult != null ? earlyResult : result;
         Map<Integer, Double> serverSeconds = new HashMap<>();
         firstResult
-                .serverEndMicros()
-                .forEach((server, micros) -> serverSeconds.put(server, convertToSeconds(micros - clockStartMicros)));
+                .serverResults()
+                .forEach(server ->
+                        serverSeconds.put(server.server(), convertToSeconds(server.endMicros() - clockStartMicros)));
         return new HealReport(
                 index,
                 convertToSeconds(Math.max(

@@ -37,7 +37,7 @@ class EventProbeTest {
         EventProbe.Result result = awaitEvents(_ -> requests.size() > 2, Long.MAX_VALUE);
         assertThat(requests).containsExactly(3L, 3L, 3L, 2L, 0L);
         assertThat(result.missingEvents()).isEmpty();
-        assertThat(result.hadMissingEvent()).isTrue();
+        assertThat(result.lastMissingRoom()).isZero();
     }
 
     @Test
