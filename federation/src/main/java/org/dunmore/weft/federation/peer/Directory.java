@@ -53,6 +53,7 @@ public final class Directory {
 
     private final NodeContext context;
     private final Listener listener;
+    private final DirectoryFetcher fetcher;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final Map<String, Entry> descriptorEntries = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<byte[]> records = new Long2ObjectLinkedOpenHashMap<>();
@@ -63,6 +64,7 @@ public final class Directory {
     Directory(NodeContext context, Listener listener) {
         this.context = context;
         this.listener = listener;
+        fetcher = new DirectoryFetcher(context.scheduler(), this::createDigest, this::sendSummary);
         context.store().scanPrefix(Table.DESCRIPTORS.createKey(), (_, value) -> {
             ByteReader reader = new ByteReader(value);
             ServerCertificate certificate = ServerCertificate.readTrusted(reader);
@@ -138,6 +140,10 @@ public final class Directory {
                         : records.get(requireNonNull(descriptorEntries.get(certificate.name())).hash));
     }
 
+    DirectoryDigest createDigest() {
+        return new DirectoryDigest(digest, records.size());
+    }
+
     long getDigest() {
         return digest;
     }
@@ -165,17 +171,16 @@ public final class Directory {
         storeDescriptor(descriptor, record.toByteArray());
     }
 
-    /** Answers a digest that differs from this server's, and returns the cost. */
     long handleDigest(Connection connection, DirectoryDigest message) {
-        if (message.digest() == digest) {
-            return 0;
-        }
+        return fetcher.handleDigest(connection, message);
+    }
+
+    private void sendSummary(Connection connection) {
         connection.sendMessage(new DirectorySummary(records.keySet()
                 .longStream()
                 .limit(DirectorySummary.MAX_HASHES)
                 .boxed()
                 .toList()));
-        return records.size();
     }
 
     long handleSummary(Connection connection, DirectorySummary message) {
@@ -190,7 +195,9 @@ public final class Directory {
                 missing.add(record);
             }
         });
-        sendRecords(connection, missing);
+        if (!missing.isEmpty()) {
+            connection.scheduleOutbound(new DirectoryTransfer(connection, missing));
+        }
         return message.hashes().size();
     }
 
@@ -206,11 +213,8 @@ public final class Directory {
         return cost;
     }
 
-    static void sendRecords(Connection connection, List<byte[]> records) {
-        for (int start = 0; start < records.size(); start += DirectoryRecords.MAX_RECORDS) {
-            connection.sendMessage(new DirectoryRecords(
-                    records.subList(start, Math.min(records.size(), start + DirectoryRecords.MAX_RECORDS))));
-        }
+    static boolean isRevocation(byte[] record) {
+        return record[0] == REVOCATION_RECORD;
     }
 
     /** Returns whether the record was unknown and had to be verified. */
@@ -271,6 +275,9 @@ public final class Directory {
                         Table.DESCRIPTORS.startKey().writeString(name).toByteArray(),
                         value.writeBytes(record).toByteArray());
         Entry replaced = indexDescriptor(descriptor, record);
+        if (replaced == null) {
+            fetcher.recordNewServer();
+        }
         if (replaced == null || context.scheduler().getNow() - replaced.updatedMillis >= MIN_FORWARD_INTERVAL_MILLIS) {
             listener.forwardRecord(record);
         }

@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 
 /** Tells connected peers of changes in the {@link Directory}: new records at once, and its digest in case one is lost. */
 final class DirectoryGossip {
@@ -16,12 +16,14 @@ final class DirectoryGossip {
     /** More new records at once mean that this server is catching up. A digest then finds the peers that lack them too. */
     private static final int MAX_FORWARDED_RECORDS = 8;
 
+    /** Every server passes a new descriptor on, so more would only multiply the copies on the links between sites. */
+    private static final int SHARED_PATH_FANOUT = 3;
+
     private final NodeContext context;
     private final Directory directory;
     private final Collection<Connection> connections;
     private final List<byte[]> pendingRecords = new ArrayList<>();
     private final Alarm alarm;
-
     /** {@code connections} is a view of the open connections. */
     DirectoryGossip(NodeContext context, Directory directory, Collection<Connection> connections) {
         this.context = context;
@@ -38,7 +40,7 @@ final class DirectoryGossip {
     void sendDigest(Connection connection) {
         connection.sentDirectoryDigest = directory.getDigest();
         connection.unansweredDigestCount++;
-        connection.sendMessage(new DirectoryDigest(directory.getDigest()));
+        connection.sendMessage(directory.createDigest());
     }
 
     void sendChangedDigests() {
@@ -54,8 +56,21 @@ final class DirectoryGossip {
         if (pendingRecords.size() > MAX_FORWARDED_RECORDS) {
             connections.forEach(this::sendDigest);
         } else {
-            connections.forEach(connection -> Directory.sendRecords(connection, pendingRecords));
+            selectRecipients().forEach(connection -> connection.sendMessage(new DirectoryRecords(pendingRecords)));
         }
         pendingRecords.clear();
+    }
+
+    private Collection<Connection> selectRecipients() {
+        if (pendingRecords.stream().anyMatch(Directory::isRevocation)) {
+            return connections;
+        }
+        List<Connection> recipients = new ArrayList<>();
+        List<Connection> shared = new ArrayList<>();
+        connections.forEach(connection -> (connection.getPeer().isShared() ? shared : recipients).add(connection));
+        for (int count = 0; count < SHARED_PATH_FANOUT && !shared.isEmpty(); count++) {
+            recipients.add(shared.remove(context.scheduler().drawRandom(shared.size())));
+        }
+        return recipients;
     }
 }

@@ -49,7 +49,7 @@ public sealed interface Message {
     }
 
     /** The XOR of the hashes of the sender's directory records. A difference is answered by a summary. */
-    record DirectoryDigest(long digest) implements Message {}
+    record DirectoryDigest(long digest, int recordCount) implements Message {}
 
     /** The hashes of the sender's directory records. Answered by the records that it lacks. */
     record DirectorySummary(List<Long> hashes) implements Message {

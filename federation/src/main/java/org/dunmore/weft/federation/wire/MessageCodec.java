@@ -70,7 +70,7 @@ public final class MessageCodec {
             case Unknown m -> out.writeByte(m.type());
             case Ping _ -> out.writeByte(1);
             case Pong m -> out.writeByte(2).writeBoolean(m.immediate());
-            case DirectoryDigest m -> out.writeByte(3).writeLong(m.digest());
+            case DirectoryDigest m -> out.writeByte(3).writeLong(m.digest()).writeVarint(m.recordCount());
             case DirectorySummary m -> out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
             case DirectoryRecords m -> out.writeByte(5).writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
             case PackChunk m ->
@@ -160,7 +160,7 @@ public final class MessageCodec {
                         in.readString(Identifiers.MAX_BYTES, "site name"));
             case 1 -> new Ping();
             case 2 -> new Pong(in.readBoolean());
-            case 3 -> new DirectoryDigest(in.readLong());
+            case 3 -> new DirectoryDigest(in.readLong(), in.getRemaining() > 0 ? in.readVarint() : 0);
             case 4 ->
                 new DirectorySummary(in.readList(DirectorySummary.MAX_HASHES, "hash count", ByteReader::readLong));
             case 5 ->

@@ -60,7 +60,7 @@ class MessageCodecTest {
             new Hello(List.of("feature"), "north"),
             new Ping(),
             new Pong(),
-            new DirectoryDigest(-5),
+            new DirectoryDigest(-5, 400),
             new DirectorySummary(List.of(1L, -1L)),
             new DirectoryRecords(List.of(bytes)),
             new PackChunk(1, 2, 40, 8, bytes),

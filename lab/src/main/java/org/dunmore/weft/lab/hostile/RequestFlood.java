@@ -52,7 +52,7 @@ final class RequestFlood implements Attack {
             requests.addAll(List.of(
                     new HeadsRequest(roomId),
                     new Ping(),
-                    new DirectoryDigest(context.random.nextLong()),
+                    new DirectoryDigest(context.random.nextLong(), 0),
                     new DirectorySummary(List.of()),
                     new Query(requestId++, new byte[0]),
                     new HoldersQuery(roomId, requestId++, roomId.createEventId(), 10_000),

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -10,6 +11,29 @@ import org.junit.jupiter.api.Test;
 class DirectoryGossipTest {
     private static final int SERVER_COUNT = 20;
     private static final int WIPED_INDEX = 10;
+
+    @Test
+    void newServerTakesOneCopyOfTheDirectoryFromFarSeeds() {
+        Simulation simulation = new Simulation(1, 3 * SERVER_COUNT);
+        SimulatedServer newServer = simulation.getServers().getLast();
+        List<SimulatedServer> others = simulation.getServers().subList(0, newServer.getIndex());
+        simulation.getNetwork().addLink(others, List.of(newServer), 64_000, 600, 0);
+        newServer.setSeeds(others.subList(0, 3));
+        others.forEach(SimulatedServer::start);
+        simulation.runFor(10_000);
+        AtomicInteger recordCount = new AtomicInteger();
+        simulation.addFrameListener((_, target, frame) -> {
+            if (target.equals(newServer) && MessageCodec.decode(frame) instanceof DirectoryRecords message) {
+                recordCount.addAndGet(message.records().size());
+            }
+        });
+
+        newServer.start();
+        simulation.runFor(15_000);
+
+        assertThat(newServer.getNode().getPeerStatuses()).hasSameSizeAs(others);
+        assertThat(recordCount).hasValueLessThan(others.size() * 3 / 2);
+    }
 
     @Test
     void wipedServerDoesNotSendTheDirectoryBack() {

@@ -1,0 +1,90 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers peers' digests. Each peer that gets a summary sends all that it lacks, so many records come from one at a time. */
+final class DirectoryFetcher {
+    private static final long POLL_MILLIS = 200;
+
+    /** Copies of this many records cost about as much as a summary. */
+    private static final int MAX_SMALL_DIFFERENCE = 8;
+
+    /** A request for many records, which ends when the directory has {@code recordCount} or {@code source} stalls. */
+    private record Fetch(Connection source, int recordCount, long startMillis) {}
+
+    private final Scheduler scheduler;
+    private final Supplier<DirectoryDigest> ownDigest;
+    private final Consumer<Connection> summarySender;
+    private final Alarm fetchAlarm;
+
+    /** The unanswered digests of peers with many more records, in order of arrival. */
+    private final SequencedMap<Connection, DirectoryDigest> waitingDigests = new LinkedHashMap<>();
+
+    private @Nullable Fetch fetch;
+    private long lastRecordMillis = Scheduler.DISTANT_PAST;
+
+    DirectoryFetcher(Scheduler scheduler, Supplier<DirectoryDigest> ownDigest, Consumer<Connection> summarySender) {
+        this.scheduler = scheduler;
+        this.ownDigest = ownDigest;
+        this.summarySender = summarySender;
+        fetchAlarm = new Alarm(scheduler, this::advanceFetch);
+    }
+
+    void recordNewServer() {
+        lastRecordMillis = scheduler.getNow();
+    }
+
+    /** Answers a digest that differs from this server's, and returns the cost. */
+    long handleDigest(Connection connection, DirectoryDigest message) {
+        if (message.digest() == ownDigest.get().digest()) {
+            waitingDigests.remove(connection);
+            return 0;
+        }
+        if (message.recordCount() <= ownDigest.get().recordCount() + MAX_SMALL_DIFFERENCE) {
+            waitingDigests.remove(connection);
+            summarySender.accept(connection);
+        } else if (connection.getPeer().isOverWan()) {
+            waitingDigests.put(connection, message);
+            advanceFetch();
+        } else {
+            startFetch(connection, message);
+        }
+        return ownDigest.get().recordCount();
+    }
+
+    private void advanceFetch() {
+        waitingDigests
+                .entrySet()
+                .removeIf(entry -> !entry.getKey().isOpen()
+                        || entry.getValue().digest() == ownDigest.get().digest());
+        if (waitingDigests.isEmpty()) {
+            return;
+        }
+        if (fetch == null || !isRunning(fetch)) {
+            Map.Entry<Connection, DirectoryDigest> next = waitingDigests.pollFirstEntry();
+            startFetch(next.getKey(), next.getValue());
+        }
+        fetchAlarm.wakeAfter(POLL_MILLIS);
+    }
+
+    private void startFetch(Connection source, DirectoryDigest message) {
+        fetch = new Fetch(source, message.recordCount(), scheduler.getNow());
+        summarySender.accept(source);
+    }
+
+    private boolean isRunning(Fetch started) {
+        long deadlineMillis = Math.max(started.startMillis, lastRecordMillis)
+                + started.source.getPeer().getPeriodMillis();
+        return started.source.isOpen()
+                && ownDigest.get().recordCount() < started.recordCount
+                && scheduler.getNow() < deadlineMillis;
+    }
+}

@@ -1,0 +1,35 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.List;
+import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+
+/** Encodes directory records only as fast as a connection takes them, so that a seed holds no copy for each new server. */
+final class DirectoryTransfer implements Connection.StreamWorker {
+    /** About 4 KB, so that the receiver sees progress on a slow link. */
+    private static final int RECORDS_PER_MESSAGE = 8;
+
+    private final Connection connection;
+    private final List<byte[]> records;
+    private int sentCount;
+
+    DirectoryTransfer(Connection connection, List<byte[]> records) {
+        this.connection = connection;
+        this.records = records;
+    }
+
+    @Override
+    public boolean hasWork() {
+        return sentCount < records.size();
+    }
+
+    @Override
+    public long runSlice() {
+        List<byte[]> slice = records.subList(sentCount, Math.min(records.size(), sentCount + RECORDS_PER_MESSAGE));
+        sentCount += slice.size();
+        long formerSentBytes = connection.sentControlBytes;
+        connection.sendMessage(new DirectoryRecords(slice));
+        connection.chargeOverhead(
+                connection.getResponseCost(connection.sentControlBytes - formerSentBytes), "requests");
+        return slice.size();
+    }
+}
