@@ -33,6 +33,7 @@ import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
+import org.dunmore.weft.federation.gateway.JoinPrefetcher;
 import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.gateway.Offers;
 import org.dunmore.weft.federation.gateway.Outbox;
@@ -82,6 +83,7 @@ public final class Node implements Protocol, RoomGateway {
     private final Replicator replicator;
     private final Requests requests;
     private final HolderCounter holderCounter;
+    private final JoinPrefetcher joinPrefetcher;
     private final JoinFetcher joinFetcher;
     private final InviteInbox inviteInbox;
     private final Outbox outbox;
@@ -124,9 +126,10 @@ public final class Node implements Protocol, RoomGateway {
                 .addAppendListener(
                         room -> ownEvents.handleAppended(requireNonNull(replicator.findReplica(room.getId()))));
         requests = new Requests(scheduler, peers);
+        joinPrefetcher = new JoinPrefetcher(context, peers, replicator, requests);
+        joinFetcher = new JoinFetcher(context, peers, replicator, joinPrefetcher);
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
-        joinFetcher = new JoinFetcher(context, peers, replicator);
         inviteInbox = new InviteInbox(context);
         memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox);
         offers = new Offers(context, peers, outbox);
@@ -436,6 +439,7 @@ public final class Node implements Protocol, RoomGateway {
                     return media.handleMessage(connection, mediaMessage.body());
                 }
                 case Response response -> requests.handleResponse(connection, response);
+                case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);

@@ -70,16 +70,18 @@ public final class JoinFetcher {
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
+    private final JoinPrefetcher prefetcher;
 
     /** The joins of each room. Only the first fetches: after it, the others usually find the server joined. */
     private final Map<RoomId, ArrayDeque<Join>> joinsByRoom = new HashMap<>();
 
     private int waitingCount;
 
-    public JoinFetcher(NodeContext context, PeerManager peers, Replicator replicator) {
+    public JoinFetcher(NodeContext context, PeerManager peers, Replicator replicator, JoinPrefetcher prefetcher) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
+        this.prefetcher = prefetcher;
     }
 
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
@@ -142,6 +144,7 @@ public final class JoinFetcher {
         private boolean anyForbidden;
         private boolean forbiddenByNamedServer;
         private boolean anyTransferBroke;
+        private boolean hasPrefetched;
         private int attemptNumber;
 
         Join(RoomId roomId, String userId, List<String> candidateServers, int maxEventCount) {
@@ -244,7 +247,16 @@ public final class JoinFetcher {
 
         private void awaitConnection(Peer peer, long startMillis) {
             long now = context.scheduler().getNow();
-            if (peer.isConnected() && !replicator.openReplica(roomId).isSuspended(peer)) {
+            if (peer.isConnected()
+                    && !hasPrefetched
+                    && maxEventCount == Integer.MAX_VALUE
+                    && prefetcher.mayHelp(peer)) {
+                hasPrefetched = true;
+                prefetcher.prefetchHistory(roomId, userId, peer, () -> {
+                    progressMillis = context.scheduler().getNow();
+                    awaitConnection(peer, progressMillis);
+                });
+            } else if (peer.isConnected() && !replicator.openReplica(roomId).isSuspended(peer)) {
                 RoomLink link = replicator.openReplica(roomId).getLink(peer);
                 Connection connection = requireNonNull(peer.getConnection());
                 int startLength = getRoomLength();

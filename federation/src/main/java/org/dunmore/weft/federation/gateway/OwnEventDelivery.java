@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -159,7 +160,7 @@ public final class OwnEventDelivery {
             }
         }
 
-        /** Uses the connected members first. Beyond them it dials one at a time, and probes those that did not answer. */
+        /** Prefers connected members, then near ones. It dials one at a time, and probes those that did not answer. */
         private void selectRecipients(Set<Peer> candidates, long elapsedMillis) {
             long missingCount = (joined && holders.isEmpty() ? 1 : REQUIRED_RECEIPT_COUNT - holders.size())
                     + elapsedMillis / ESCALATION_MILLIS
@@ -168,6 +169,7 @@ public final class OwnEventDelivery {
                             .count();
             List<Peer> unused = candidates.stream()
                     .filter(member -> !offersByRecipient.containsKey(member))
+                    .sorted(Comparator.comparing(Peer::isShared))
                     .toList();
             List<Peer> connected = unused.stream()
                     .filter(Peer::isConnected)

@@ -79,6 +79,11 @@ public final class Replicator {
         return replica != null ? replica : addReplica(context.rooms().openRoom(roomId), 0);
     }
 
+    /** Returns whether {@code userId} belongs to {@code peer} and could join the room of {@code replica} now. */
+    public boolean mayJoin(RoomReplica replica, Peer peer, String userId) {
+        return replica.getLocalRoom().rights().mayJoin(peer.getName(), userId);
+    }
+
     public long getLastAppendMillis() {
         return lastAppendMillis;
     }

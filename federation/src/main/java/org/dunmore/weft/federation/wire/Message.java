@@ -269,6 +269,9 @@ public sealed interface Message {
     /** Asks which servers behind an eager link hold an event. Answered by a {@link Response} with their name hashes. */
     record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
 
+    /** Asks, for a user who is about to join, which members are in the sender's site. Answered by a {@link Response}. */
+    record NearMembersQuery(RoomId roomId, int requestId, String userId) implements RoomMessage {}
+
     /** A request for a part of a file, or its reply. */
     record Media(MediaMessage body) implements Message {}
 

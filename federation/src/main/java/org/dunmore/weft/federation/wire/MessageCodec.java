@@ -70,7 +70,12 @@ public final class MessageCodec {
             case Unknown m -> out.writeByte(m.type());
             case Ping _ -> out.writeByte(1);
             case Pong m -> out.writeByte(2).writeBoolean(m.immediate());
-            case DirectoryDigest m -> out.writeByte(3).writeLong(m.digest()).writeVarint(m.recordCount());
+            case DirectoryDigest m -> {
+                out.writeByte(3).writeLong(m.digest());
+                if (m.recordCount() > 0) {
+                    out.writeVarint(m.recordCount());
+                }
+            }
             case DirectorySummary m -> out.writeByte(4).writeList(m.hashes(), (hash, w) -> w.writeLong(hash));
             case DirectoryRecords m -> out.writeByte(5).writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
             case PackChunk m ->
@@ -137,6 +142,8 @@ public final class MessageCodec {
                         .writeBytes(m.eventId().toBytes())
                         .writeBoolean(m.settled())
                         .writeList(m.tips(), EventId::write);
+            case Message.NearMembersQuery m ->
+                writeHeader(70, m, out).writeVarint(m.requestId()).writeString(m.userId());
             case HoldersQuery m ->
                 writeHeader(29, m, out)
                         .writeVarint(m.requestId())
@@ -232,6 +239,9 @@ public final class MessageCodec {
             case 28 -> new Receipt(RoomId.read(in), EventId.read(in), in.readBoolean(), readTips(in));
             case 29 ->
                 new HoldersQuery(RoomId.read(in), in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
+            case 70 ->
+                new Message.NearMembersQuery(
+                        RoomId.read(in), in.readVarint(), in.readString(Identifiers.MAX_BYTES, "user ID length"));
             case 64, 65, 66 -> new Message.Media(MediaCodec.decode(type, in));
             default -> new Unknown(type);
         };

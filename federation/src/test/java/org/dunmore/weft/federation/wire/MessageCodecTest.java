@@ -103,6 +103,7 @@ class MessageCodecTest {
             new Message.ErasureReceipt(room, id, true, new ErasureProof(new byte[64], bytes)),
             new Receipt(room, id, true, List.of(id)),
             new RemovalHint(room, "west.test"),
+            new Message.NearMembersQuery(room, 7, "@ana:a.example"),
             new HoldersQuery(room, 6, id, 500));
 
     @Test
