@@ -3,7 +3,9 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,26 +28,25 @@ class DensePackTest {
         EventId lastEventId = sendWords(fixture, 10_000);
         List<PackChunk> distantChunks = new ArrayList<>();
         List<PackChunk> localChunks = new ArrayList<>();
-        simulation.addFrameListener((source, _, frame) -> {
+        Map<List<Integer>, Integer> firstOffsetsByStream = new HashMap<>();
+        simulation.addFrameListener((source, target, frame) -> {
             if (MessageCodec.decode(frame) instanceof PackChunk chunk) {
                 (source.getIndex() == 0 ? distantChunks : localChunks).add(chunk);
+                if (source.getIndex() == 0) {
+                    firstOffsetsByStream.putIfAbsent(List.of(target.getIndex(), chunk.streamId()), chunk.offset());
+                }
             }
         });
 
-        int resumedCount = 0;
         for (int contactCount = 0; !fixture.hasEvent(1, lastEventId); contactCount++) {
             assertThat(contactCount).isLessThan(30);
             simulation.runFor(60_000);
-            int firstIndex = distantChunks.size();
             fixture.getNetwork().healNetwork();
             simulation.runFor(25_000);
             fixture.splitNetwork(0);
-            if (distantChunks.stream().skip(firstIndex).limit(1).anyMatch(chunk -> chunk.offset() > 0)) {
-                resumedCount++;
-            }
         }
 
-        assertThat(resumedCount).isPositive();
+        assertThat(firstOffsetsByStream.values()).anyMatch(offset -> offset > 0);
         assertThat(distantChunks)
                 .filteredOn(chunk -> chunk.offset() == 0 && chunk.packLength() > PackChunk.MAX_BYTES)
                 .isNotEmpty()
