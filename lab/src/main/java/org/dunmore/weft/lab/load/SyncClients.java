@@ -42,8 +42,7 @@ public final class SyncClients implements AutoCloseable {
     private final RunClock clock;
     private final Map<Integer, Observer> observers = new TreeMap<>();
     private final Set<String> errors = ConcurrentHashMap.newKeySet();
-    private final List<CompletableFuture<Void>> finalReads = new ArrayList<>();
-    private volatile boolean closing;
+    private final List<Client> partialViewClients = new ArrayList<>();
     private int clientCount;
     private volatile int pollDelayMillis;
 
@@ -57,7 +56,6 @@ public final class SyncClients implements AutoCloseable {
     /** Starts the first {@code clientsPerServer} users of each server, and returns after their initial syncs. */
     public void startClients(int clientsPerServer) {
         List<CompletableFuture<Void>> initialSyncs = new ArrayList<>();
-        List<Client> partialViewClients = new ArrayList<>();
         for (int server : accounts.listHonestLocalServers()) {
             Observer observer = new Observer(server, table);
             observers.put(server, observer);
@@ -78,7 +76,6 @@ public final class SyncClients implements AutoCloseable {
         for (Client client : partialViewClients) {
             client.requestEvents();
             client.initialSync.join();
-            finalReads.add(client.finalRead);
         }
     }
 
@@ -104,12 +101,18 @@ public final class SyncClients implements AutoCloseable {
         return errors;
     }
 
-    @Override
-    public void close() {
-        closing = true;
-        CompletableFuture.allOf(finalReads.toArray(CompletableFuture<?>[]::new))
+    /** Waits until the clients with a partial view have read everything. */
+    public void awaitFinalReads() {
+        partialViewClients.forEach(client -> client.finalRead = new CompletableFuture<>());
+        CompletableFuture.allOf(partialViewClients.stream()
+                        .map(client -> client.finalRead)
+                        .toArray(CompletableFuture<?>[]::new))
                 .completeOnTimeout(null, FINAL_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
+    }
+
+    @Override
+    public void close() {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
@@ -122,8 +125,8 @@ public final class SyncClients implements AutoCloseable {
         final CompletableFuture<Void> initialSync = new CompletableFuture<>();
         final boolean hasPartialView;
 
-        /** Completes when a request that started after the run has an empty response. */
-        final CompletableFuture<Void> finalRead = new CompletableFuture<>();
+        /** Completes when a request that started after its creation has an empty response. */
+        volatile CompletableFuture<Void> finalRead = CompletableFuture.completedFuture(null);
 
         boolean startedAfterRun;
         String accessToken = "";
@@ -145,7 +148,7 @@ public final class SyncClients implements AutoCloseable {
                 accessToken = client.accessToken();
                 since = null;
             }
-            startedAfterRun = closing;
+            startedAfterRun = !finalRead.isDone();
             client.withEndpoint(endpoint)
                     .syncEvents(
                             since,
@@ -154,10 +157,12 @@ public final class SyncClients implements AutoCloseable {
                             this::readResponse)
                     .whenComplete((isReadable, failure) -> {
                         if (failure == null) {
-                            if (isReadable && !finalRead.isDone()) {
+                            if (isReadable) {
                                 initialSync.complete(null);
                                 scheduleRequest(
-                                        hasPartialView && !closing ? PARTIAL_VIEW_DELAY_MILLIS : pollDelayMillis);
+                                        hasPartialView && finalRead.isDone()
+                                                ? PARTIAL_VIEW_DELAY_MILLIS
+                                                : pollDelayMillis);
                             }
                         } else if (!initialSync.completeExceptionally(failure)) {
                             scheduleRequest(RETRY_DELAY_MILLIS);

@@ -36,6 +36,12 @@ final class DigestComparison {
         return groups;
     }
 
+    static long countLocalEvents(RunContext context, List<Group> groups) {
+        return readDigests(context, groups).stream()
+                .mapToLong(Digest::eventCount)
+                .sum();
+    }
+
     /** Polls until each group has been equal once, or until {@code deadlineMicros}. */
     static Result awaitEqualDigests(RunContext context, List<Group> groups, long deadlineMicros) throws IOException {
         long nextProgressMicros = context.clock().getMicros() + PROGRESS_INTERVAL_MICROS;

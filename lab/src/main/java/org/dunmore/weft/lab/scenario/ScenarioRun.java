@@ -33,6 +33,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One host's part of a run on a started cluster: set-up, steps, audit and the run record. */
 final class ScenarioRun {
+    private static final int MAX_READ_COUNT = 4;
+
+    /** P4's bound. */
+    private static final long CONVERGENCE_MICROS = 60_000_000;
+
     record Options(
             int syncClientsPerServer, boolean runsFillsConcurrently, boolean runsChecker, long attachmentBytes) {}
 
@@ -95,19 +100,9 @@ final class ScenarioRun {
                         sender.getOutcomeCounts(),
                         syncClients.getClientCount(),
                         context.hosts().getClockErrorMicros());
-                context.printProgress("reading the rooms back");
-                RunAudit audit = new RunAudit(context, table, hostDirectory);
-                List<List<List<Integer>>> roomGroups =
-                        options.runsChecker ? context.findRoomGroups(executor.getTopology()) : List.of();
-                problems.addAll(audit.recordRooms(roomGroups));
-                finalGroups = audit.removeLostGroups(roomGroups, executor.getReplacedDisks());
+                finalGroups = options.runsChecker ? recordRooms(executor, table, syncClients, problems) : List.of();
             }
             problems.addAll(syncClients.getErrors());
-            try (RecordFile timelines = new RecordFile(hostDirectory, "timelines")) {
-                for (int server : accounts.listHonestLocalServers()) {
-                    syncClients.getObserver(server).writeTimelines(timelines, accounts.getUserId(server));
-                }
-            }
         }
         report.addViolations(
                 "crash", context.hosts().gatherElements(context.cluster().describeCrashes(), String[].class));
@@ -115,6 +110,43 @@ final class ScenarioRun {
         ObjectNode json = report.gatherReport(totals, latencies, setupSeconds);
         writeRunFile(executor, finalGroups, json.required("clock_error_ms"));
         return json;
+    }
+
+    /**
+     * Records the rooms and the observers' timelines, and returns the final groups. A server can write an event by itself
+     * meanwhile, such as an automatic seal, so it repeats until the record shows one set of events.
+     */
+    private List<List<List<Integer>>> recordRooms(
+            StepExecutor executor, EventTable table, SyncClients syncClients, List<String> problems)
+            throws IOException {
+        List<List<List<Integer>>> roomGroups = context.findRoomGroups(executor.getTopology());
+        List<DigestComparison.Group> groups = DigestComparison.listGroups(roomGroups);
+        for (int readCount = 1; ; readCount++) {
+            context.printProgress("reading the rooms back");
+            long formerEventCount = DigestComparison.countLocalEvents(context, groups);
+            if (executor.isConverged()) {
+                problems.addAll(DigestComparison.awaitEqualDigests(
+                                context, groups, context.hosts().awaitBarrier() + CONVERGENCE_MICROS)
+                        .differences());
+            }
+            RunAudit audit = new RunAudit(context, table, hostDirectory);
+            problems.addAll(audit.recordRooms(roomGroups));
+            syncClients.awaitFinalReads();
+            try (RecordFile timelines = new RecordFile(hostDirectory, "timelines")) {
+                for (int server : context.accounts().listHonestLocalServers()) {
+                    syncClients
+                            .getObserver(server)
+                            .writeTimelines(timelines, context.accounts().getUserId(server));
+                }
+            }
+            context.hosts().awaitBarrier();
+            boolean hasGrown = DigestComparison.countLocalEvents(context, groups) != formerEventCount;
+            if (!context.hosts().gatherValues(hasGrown, Boolean.class).contains(true)
+                    || !executor.isConverged()
+                    || readCount == MAX_READ_COUNT) {
+                return audit.removeLostGroups(roomGroups, executor.getReplacedDisks());
+            }
+        }
     }
 
     /** Replaces sampled peaks by the kernel's, which also cover set-up. */
