@@ -198,7 +198,9 @@ public final class Directory {
         if (!missing.isEmpty()) {
             connection.scheduleOutbound(new DirectoryTransfer(connection, missing));
         }
-        return message.hashes().size();
+        return message.hashes().size()
+                + connection.getResponseCost(
+                        missing.stream().mapToLong(record -> record.length).sum());
     }
 
     /** Verifies and stores the unknown records, and returns the cost. Throws {@link MalformedDataException}. */

@@ -26,10 +26,7 @@ final class DirectoryTransfer implements Connection.StreamWorker {
     public long runSlice() {
         List<byte[]> slice = records.subList(sentCount, Math.min(records.size(), sentCount + RECORDS_PER_MESSAGE));
         sentCount += slice.size();
-        long formerSentBytes = connection.sentControlBytes;
         connection.sendMessage(new DirectoryRecords(slice));
-        connection.chargeOverhead(
-                connection.getResponseCost(connection.sentControlBytes - formerSentBytes), "requests");
         return slice.size();
     }
 }
