@@ -17,6 +17,7 @@ from cluster_case import ClusterTestCase, await_event
 from sync_client import User
 
 SENDER_COUNT = 6
+INDEXING_SECONDS = 40
 RARE_WORDS = ["xylophonist", "مستوصفات", "ክሊኒኮች", "净水药片"]
 
 
@@ -76,10 +77,12 @@ def run_benchmark(bodies: list[str]) -> None:
         for task in [pool.submit(send_bodies, users[i % 2], room_id, i, bodies[i::SENDER_COUNT]) for i in indexes]:
             task.result()
     measure_bundles(cluster, users, room_id)
-    cluster.restart_servers("0")
-    users[0].list_joined_rooms()
-    for user in (users[0], users[2]):
-        measure_searches(user)
+    for delay_seconds in (0, INDEXING_SECONDS):
+        time.sleep(delay_seconds)
+        print(f"After {delay_seconds} s and a restart:")
+        cluster.restart_servers("0")
+        users[0].list_joined_rooms()
+        measure_searches(users[0])
     measure_sends(users[0])
 
 

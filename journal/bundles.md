@@ -30,3 +30,9 @@ while no member is connected. Answers to invites are stored, or else a second im
 
 The first bundle had 1 or 2 events that the recipient held, and the return had none. The recipient's neighbor served the last event at most 28 ms after the import ended.
 For a room of 400,008 events, `weft bundle export --all` wrote 17,968,200 bytes, and a join over a link received 17,982,400 frame bytes: a ratio of 1.00.
+
+## Erasure
+
+A round trip left a redacted text on both servers if its origin had left the room, because only links carried `ErasureRequest`. A trial on four real servers found a second
+case: an export right after an import preceded the origin's confirmation, which is due 2 s later, so the moderator's side kept the text for another trip.
+Both commands now wait for the eraser. A timeout of 3.5 s was too short after a restart; it is 10 s.

@@ -50,3 +50,22 @@ What remains are full collections of 60 to 160 ms, caused by promoted request bo
 With matrix-js-sdk 43.0.0 and Rust cryptography, 9055715 got 2,686 key queries during 12 syncs, and now gets 2. Version 37.5.0, which the tests pin, repeats the query only
 once a sync, so the first form of `test_idle_client` missed the fault; it now causes ten syncs. Version 43 also uploaded keys 7 times, because `/sync` had no
 `device_one_time_keys_count`.
+
+## The slowest sends
+
+At a load average of 30 to 45, seven loads each had a send of 251 to 501 ms. Collector logs, profiles and timestamps within the slow requests showed these causes.
+Runs lasted 4 s, and their spread is wide.
+
+| Cause | Change | Before; after |
+|---|---|---|
+| Waiting bodies were promoted: four full collections a second, of 110 to 190 ms | Bodies wait in direct memory. A client that buffers little is read ahead, which was not measured apart | Uploads: median 112; 14 ms, slowest 282; 62 ms |
+| Copies of parsed filters filled the old generation: a collection of up to 280 ms | Requests share them through a weak cache | Long polls: median 30; 11 ms, and no full collection. The slowest send did not improve |
+| When 30 floods begin, all accounts are equal, and a request waits for the first task of each | Clients with few tasks go first, like the sparse flows of `fq_codel` | Long polls: 227–457; 165–299 ms. Time in the queue 53–206; 0–90 ms |
+| Small chunks within the first 8 KiB were decoded outside any share | They are deferred | 121 and 230; 151 and 92 ms, within the noise |
+
+Two attempts failed:
+
+- Recognizing a busy user's token in the raw input, and deferring that head (commit 087cd7c). With it 172–344 ms, without it 165–457 ms, and it won four of nine alternating pairs.
+- Transparent huge pages shortened full collections by about a fifth, for 5 MiB more memory. That was too little to change every server's heap.
+
+A full collection takes about 0.25 µs for each live object on this host: 560,000 with 1,000 rooms, and 120 more for each connection. Only a concurrent collector would remove that pause.

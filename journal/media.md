@@ -37,16 +37,16 @@ The last signal let the window reach 2 MiB, with requests waiting 3 s at the sen
 
 ## Results
 
-`python3 interop/benchmark_media.py pending heal pending heal pending heal` uses two sites of three servers, the link above and 100,000 events a side.
+`interop/benchmark_media.py` of commit d435927 used two sites of three servers, the link above and 100,000 events a side.
 
 | Heal | Seconds, alternating runs | MB over the link |
 |---|---|---|
 | Without requested files | 6.56, 7.66, 7.27 | 7.31, 7.33, 7.23 |
 | With 500 MB requested by each server of one site | 6.76, 6.90, 7.78 | 7.36, 7.35, 7.24 |
 
-The means are 7.16 and 7.15 s, but runs vary by more than 5%. `heal-satellite` itself, with 150 servers, was not run with files.
+The means are 7.16 and 7.15 s, but runs vary by more than 5%. `scenario run --pending-attachments 500` now adds such files to any scenario.
 
-`benchmark_media.py transfer` has three servers of a site read one file, beside 20 messages a second. One run each.
+`python3 interop/benchmark_media.py` has three servers of a site read one file, beside 20 messages a second. One run each.
 
 | Link and file | Seconds | IP bytes both ways, messages included | Delivery p99 before; during, ms |
 |---|---|---|---|
@@ -70,3 +70,13 @@ These are HTTP requests to two servers of `weft cluster up`, three runs each:
 | Progressive JPEG of 5 million pixels, which takes 25 MiB more memory | 337 |
 | PNG of 20,000 × 20,000 pixels (refused) | 4 |
 | JPEG with 100,000 scans (refused by the timeout) | 5,134 |
+
+## Files of a server that has left
+
+Such a server learns of no later join, so it refused later members: on real servers the download still failed after 20 s.
+
+| Option | Assessment |
+|---|---|
+| Serve whoever names the citing event | An ID would become a right |
+| Copy all files to a member before leaving | Not on demand, and a ban gives no time |
+| Fetch through a server that was a member at the removal (**chosen**) | No new message and no new right. The same download of 900 kB takes 0.2 s |

@@ -35,3 +35,20 @@ The runs were not alternated, and the load varied. In a profile of the second, a
 
 So a search does delay other users by about 12 ms while it runs. The third idle fetch got no event within 40 s; it was that server's sixth fetch of the room,
 which `ServingGuard` delays by design. A search on the receiver of a heal was not measured; it uses the queue in which history requests yield.
+
+## Filters for blocks
+
+The scan missed the target on a busy host. These are first pages for a rare word, at a load average of about 30, in three runs each. Adjacent rows were alternated.
+
+| Version | First after a restart, ms | Later, ms |
+|---|---|---|
+| The scan above | 707–921 | 419–614 |
+| Loops without calls, no `String` for an emoji, and a search in the training run | 737–789; 491–565 in the second series | 404–536; 285–398 |
+| A Bloom filter of n-grams for each 512 events (**chosen**) | 40–42 | 14–38 |
+
+I expected the second row to suffice. Alone, the automaton went from 150–165 ms to 80–140 ms for 40 MB, but half of a search is RocksDB and zstd; the checksums of blob files are 18%.
+
+The filters took 6.3 MB and 2.0 s of the loop, before plain messages bypassed the JSON parser. That is as much as an import, so they are built from 20 s after a catch-up, in a fifth of the loop's time.
+Unlike Lucene's files they live in the store, so backups, purges and crashes need no new code, and an erasure deletes one value in its own batch.
+Right after an import of 200,000 events, only that half is scanned: 140–222 ms, and 442 ms after a restart. In the same run, with all filters, the first two searches after a restart
+took 199 and 181 ms; I did not find what delayed them.
