@@ -25,6 +25,28 @@ public final class ByteSearch {
         return offset;
     }
 
+    /**
+     * Returns the first offset from {@code startOffset} on whose byte is a quotation mark, a backslash, below a space or
+     * outside ASCII, or else the length of {@code bytes}.
+     */
+    public static int skipPlainJsonCharacters(byte[] bytes, int startOffset) {
+        int offset = startOffset;
+        for (; offset <= bytes.length - Long.BYTES; offset += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, offset);
+            // Without a high bit in the word, a difference has one only if a byte is below its subtrahend.
+            long differences = (word - LOW_BITS * ' ')
+                    | ((word ^ (LOW_BITS * '"')) - LOW_BITS)
+                    | ((word ^ (LOW_BITS * '\\')) - LOW_BITS);
+            if (((word | differences) & HIGH_BITS) != 0) {
+                break;
+            }
+        }
+        while (offset < bytes.length && bytes[offset] >= ' ' && bytes[offset] != '"' && bytes[offset] != '\\') {
+            offset++;
+        }
+        return offset;
+    }
+
     private static boolean hasZeroByte(long word) {
         return ((word - LOW_BITS) & ~word & HIGH_BITS) != 0;
     }

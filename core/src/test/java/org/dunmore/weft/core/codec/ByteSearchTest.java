@@ -8,6 +8,18 @@ import org.junit.jupiter.api.Test;
 
 class ByteSearchTest {
     @Test
+    void skipsExactlyThePlainJsonCharacters() {
+        for (int value = 0; value < 256; value++) {
+            boolean isPlain = value >= ' ' && value < 128 && value != '"' && value != '\\';
+            for (int offset = 1; offset < 20; offset++) {
+                byte[] bytes = "\" !#[]~ plain text ]".getBytes(ISO_8859_1);
+                bytes[offset] = (byte) value;
+                assertThat(ByteSearch.skipPlainJsonCharacters(bytes, 1)).isEqualTo(isPlain ? bytes.length : offset);
+            }
+        }
+    }
+
+    @Test
     void matchesIndexOfInEveryRange() {
         Random random = new Random(1);
         for (char value = 0; value < 128; value++) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -15,8 +16,10 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +41,14 @@ final class PackStore {
 
     private static final int MAX_RELAYED_PACK_STARTS = 256;
 
-    /** The delay before each of the two steps of a build, which lets waiting requests run between them. */
+    /** The delay before a build, which lets waiting requests and live events go first. */
     private static final long BUILD_DELAY_MILLIS = 10;
 
     /** The delay before each pack that an erasure dropped is built again, so that a series of erasures builds it once. */
     private static final long REBUILD_DELAY_MILLIS = 2000;
 
     private final KeyValueStore store;
+    private final Scheduler scheduler;
     private final Room room;
     private final SizedCache<EncodedPack> cache;
     private final IntSupplier buildLimit;
@@ -66,7 +70,8 @@ final class PackStore {
         this.cache = cache;
         this.buildLimit = buildLimit;
         store = context.store();
-        buildAlarm = new Alarm(context.scheduler(), this::runBuildStep);
+        scheduler = context.scheduler();
+        buildAlarm = new Alarm(context.scheduler(), this::startBuild);
         rebuildAlarm = new Alarm(context.scheduler(), this::rebuildDroppedPack);
         LogRange lastRange = store.findLast(
                 createRangeKey(0),
@@ -151,7 +156,7 @@ final class PackStore {
 
     /** Schedules the next build if enough events follow the last stored pack. */
     void scheduleBuild() {
-        if (unencodedPack != null || hasUnstoredEvents()) {
+        if (unencodedPack == null && hasUnstoredEvents()) {
             buildAlarm.wakeAfter(BUILD_DELAY_MILLIS);
         }
     }
@@ -160,26 +165,36 @@ final class PackStore {
         return buildLimit.getAsInt() - storedEndPosition >= BUILT_EVENT_COUNT;
     }
 
-    private void runBuildStep() {
-        PackBuilder.Result result = unencodedPack;
-        unencodedPack = null;
-        if (result != null) {
-            storeBuiltPack(result);
-        } else if (hasUnstoredEvents()) {
-            unencodedPack = PackBuilder.buildPack(
-                    room,
-                    storedEndPosition,
-                    buildLimit.getAsInt(),
-                    BUILT_EVENT_COUNT,
-                    BUILT_EVENT_COUNT * PackSizes.MAX_MEAN_CONTENT_BYTES,
-                    _ -> false);
+    /** A worker encodes the pack, because that would hold up the protocol for 10 to 20 ms. */
+    @SuppressWarnings("ReferenceEquality")
+    private void startBuild() {
+        if (unencodedPack != null || !hasUnstoredEvents()) {
+            return;
         }
-        scheduleBuild();
+        PackBuilder.Result result = PackBuilder.buildPack(
+                room,
+                storedEndPosition,
+                buildLimit.getAsInt(),
+                BUILT_EVENT_COUNT,
+                BUILT_EVENT_COUNT * PackSizes.MAX_MEAN_CONTENT_BYTES,
+                _ -> false);
+        unencodedPack = result;
+        AtomicReference<byte[]> bytes = new AtomicReference<>();
+        scheduler.emitEffect(new Effect.Compute(() -> bytes.set(encodePack(result)), () -> {
+            if (unencodedPack == result) {
+                unencodedPack = null;
+                storeBuiltPack(result, requireNonNull(bytes.get()));
+            }
+            scheduleBuild();
+        }));
     }
 
-    private void storeBuiltPack(PackBuilder.Result result) {
+    private static byte[] encodePack(PackBuilder.Result result) {
+        return PackCodec.encode(requireNonNull(result.pack()));
+    }
+
+    private void storeBuiltPack(PackBuilder.Result result, byte[] bytes) {
         LogRange range = LogRange.scanRows(room, result.events().getFirst().getPosition(), result.endPosition());
-        byte[] bytes = PackCodec.encode(requireNonNull(result.pack()));
         storePack(new EncodedPack(range, true, bytes), bytes);
     }
 
@@ -205,8 +220,9 @@ final class PackStore {
     private void rebuildDroppedPack() {
         if (droppedRanges.element().getEndPosition() <= buildLimit.getAsInt()) {
             LogRange range = droppedRanges.remove();
-            storeBuiltPack(PackBuilder.buildPack(
-                    room, range.getStartPosition(), range.getEndPosition(), range.getEventCount(), _ -> false));
+            PackBuilder.Result result = PackBuilder.buildPack(
+                    room, range.getStartPosition(), range.getEndPosition(), range.getEventCount(), _ -> false);
+            storeBuiltPack(result, encodePack(result));
         }
         if (!droppedRanges.isEmpty()) {
             rebuildAlarm.wakeAfter(REBUILD_DELAY_MILLIS);

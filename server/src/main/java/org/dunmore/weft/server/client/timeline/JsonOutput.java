@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import org.dunmore.weft.core.codec.ByteSearch;
 import org.dunmore.weft.core.codec.ByteWriter;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -122,12 +123,9 @@ final class JsonOutput {
 
     private static ByteWriter writeEscaped(String value, ByteWriter bytes) {
         byte[] encoded = value.getBytes(UTF_8);
-        for (byte unit : encoded) {
-            if (unit < ' ' || unit == '"' || unit == '\\') {
-                return bytes.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(value));
-            }
-        }
-        return bytes.writeBytes(encoded);
+        boolean isPlain = ByteSearch.skipPlainJsonCharacters(encoded, 0) == encoded.length;
+        return bytes.writeBytes(
+                isPlain ? encoded : JsonStringEncoder.getInstance().quoteAsUTF8(value));
     }
 
     private JsonOutput beginContainer(char bracket) {

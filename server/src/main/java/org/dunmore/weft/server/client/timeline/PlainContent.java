@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteSearch;
 
 /** Recognizes the content of nearly every message without building a tree: a small object of strings and integers. */
 final class PlainContent {
@@ -52,13 +53,11 @@ final class PlainContent {
         if (!hasByte(content, startOffset, '"')) {
             return REFUSED;
         }
-        int offset = startOffset + 1;
         boolean isDecoded = false;
-        while (offset < content.length) {
+        for (int offset = ByteSearch.skipPlainJsonCharacters(content, startOffset + 1);
+                offset < content.length;
+                offset = ByteSearch.skipPlainJsonCharacters(content, offset)) {
             byte value = content[offset++];
-            if (value > '"' && value != '\\') {
-                continue;
-            }
             if (value == '"') {
                 return offset;
             }

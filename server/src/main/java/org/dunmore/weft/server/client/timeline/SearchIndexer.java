@@ -73,7 +73,8 @@ final class SearchIndexer {
     private void indexNextBlock() {
         Room room = pendingRooms.peek();
         running = false;
-        if (room == null || context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE) {
+        boolean loopIsBusy = context.pollInterval().getNanos() > 0;
+        if (room == null || loopIsBusy || context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE) {
             return;
         }
         long startNanos = System.nanoTime();
