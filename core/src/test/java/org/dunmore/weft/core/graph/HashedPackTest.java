@@ -39,8 +39,43 @@ class HashedPackTest {
     void refusesInvalidSignatureAtAnyIndex(int index) {
         pack.entries().get(index).signature()[0] ^= 1;
 
-        assertThatThrownBy(startHashedImport()::verifyEvents)
-                .hasMessage("invalid signature on " + events.get(index).id());
+        PackImport slicedImport = server.startImport(roomId, pack);
+        slicedImport.resolveReferences();
+        slicedImport.hashSlice(Integer.MAX_VALUE);
+
+        for (PackImport packImport : List.of(startHashedImport(), slicedImport)) {
+            assertThatThrownBy(packImport::verifyEvents)
+                    .hasMessage("invalid signature on " + events.get(index).id());
+        }
+    }
+
+    @Test
+    void slicesVerifyEachSignatureOnceWithinTheirBudget() {
+        PackImport packImport = server.startImport(roomId, pack);
+        packImport.resolveReferences();
+        packImport.takeCost();
+
+        long totalCost = 0;
+        for (boolean done = false; !done; ) {
+            done = packImport.hashSlice(1000);
+            long sliceCost = packImport.takeCost();
+            assertThat(sliceCost).isLessThanOrEqualTo(1000 + HashedPack.SIGNATURE_COST);
+            totalCost += sliceCost;
+        }
+        packImport.verifyEvents();
+
+        assertThat(totalCost).isGreaterThan((long) EVENT_COUNT * HashedPack.SIGNATURE_COST);
+        assertThat(packImport.takeCost()).isZero();
+    }
+
+    @Test
+    void slicesVerifyNoSignatureOfAStoredEvent() {
+        server.importPack(roomId, pack);
+        PackImport packImport = server.startImport(roomId, pack);
+
+        assertThat(packImport.hashSlice(Integer.MAX_VALUE)).isTrue();
+
+        assertThat(packImport.takeCost()).isLessThan(5L * EVENT_COUNT);
     }
 
     private PackImport startHashedImport() {

@@ -55,6 +55,22 @@ class RoomTest {
     }
 
     @Test
+    void checkpointInsideAPackStoresTheHeadsAtItsPosition() {
+        TestServer east = joinServer("east.test");
+        Room source = west.getRoom(roomId);
+        while (source.getLength() < IdIndex.GENERATION_SIZE + 10) {
+            west.send(roomId, "x");
+        }
+
+        east.pullFrom(west, roomId, 3000);
+
+        Room room = east.getRoom(roomId);
+        assertThat(new Chains(east.store, room.getNumber()).getTips())
+                .extracting(Branch::getHeadId)
+                .containsExactly(room.getEvent(IdIndex.GENERATION_SIZE - 1).getId());
+    }
+
+    @Test
     void sendAboveSixtyFourTipsMergesFirstAndDependsOnEverything() {
         List<TestServer> others = IntStream.range(0, 140)
                 .mapToObj(index -> new TestServer("s" + index + ".test"))

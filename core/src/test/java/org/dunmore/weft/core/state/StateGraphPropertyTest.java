@@ -43,7 +43,8 @@ class StateGraphPropertyTest {
     private record Frontier(Set<ReferenceEvent> elements, boolean isLegacy) {}
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("weft.state.seeds", 150));
+        // In seed 613 the verdict of a server seal depends on the level of a third user.
+        return IntStream.concat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 150)), IntStream.of(613));
     }
 
     @ParameterizedTest
