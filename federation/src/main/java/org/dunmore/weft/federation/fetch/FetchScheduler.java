@@ -21,7 +21,7 @@ public final class FetchScheduler {
     /** A gap of this size takes 4 s on 1 Mbit/s, so other links are tried before its goodput is known. */
     private static final int IMMEDIATE_TRIAL_BYTES = 500_000;
     /** A shorter path leaves slow start at once, so an early trial gains little. */
-    private static final int MIN_IMMEDIATE_ROUND_TRIP_MILLIS = 25;
+    private static final int SHORT_ROUND_TRIP_MILLIS = 25;
 
     /** A relay that is short of CPU pauses for this long between two packs. */
     private static final long RELAY_PAUSE_MILLIS = 3000;
@@ -83,6 +83,10 @@ public final class FetchScheduler {
     private long gapPackIntervalMillis;
     private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
 
+    public static boolean hasShortPath(Peer peer) {
+        return peer.getMinRoundTripMillis() < SHORT_ROUND_TRIP_MILLIS;
+    }
+
     /** Records a large pack with new events. */
     public void recordGapPack(long now) {
         long intervalMillis = now - lastGapPackMillis;
@@ -104,6 +108,10 @@ public final class FetchScheduler {
 
     public void setEventBytes(int byteCount) {
         eventBytes = byteCount;
+    }
+
+    public boolean hasRecentGapPack(long now) {
+        return now - lastGapPackMillis < MAX_WAIT_MILLIS / 2;
     }
 
     public long getLastGapPackMillis() {
@@ -173,6 +181,9 @@ public final class FetchScheduler {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }
+        if (candidate.relation == Relation.BRIDGE && peer.isSoleContact() && !room.gapReported) {
+            return true;
+        }
         long storedMillis =
                 target == null ? lastGapPackMillis : Math.min(lastGapPackMillis, target.getLastProgressMillis());
         long progressMillis = candidate.relation == Relation.OFFER
@@ -207,8 +218,7 @@ public final class FetchScheduler {
         return room.unusedSites.contains(peer.getSite())
                 && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
                 && (goodputKnown
-                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES
-                                && peer.getMinRoundTripMillis() >= MIN_IMMEDIATE_ROUND_TRIP_MILLIS));
+                        || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES && !hasShortPath(peer)));
     }
 
     /** Only a trial tells a trickling source from a slow link, unless the link shows a queue. */

@@ -99,6 +99,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private boolean largeGap;
     private int bufferedBytes;
     private int uncreditedBytes;
+    private int withheldBytes;
     private int queuedEventCount;
     private boolean lastPackUseful = true;
     private boolean deliveredEvents;
@@ -150,6 +151,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             largeGap = true;
             timer.wakeNow();
         }
+    }
+
+    /** Returns the credit for about one pack. The rest of the window follows a pack with new events. */
+    int withholdCredit() {
+        withheldBytes = getWindowBytes() - MIN_CREDIT_BYTES;
+        return MIN_CREDIT_BYTES;
     }
 
     void receiveChunk(PackChunk chunk) {
@@ -227,6 +234,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     void recordPack(boolean useful) {
         lastPackUseful = useful;
         deliveredEvents |= useful;
+        if (useful && withheldBytes > 0) {
+            connection.sendMessage(new Credit(local.room().getId(), id, withheldBytes));
+            withheldBytes = 0;
+        }
     }
 
     boolean isCaughtUp() {

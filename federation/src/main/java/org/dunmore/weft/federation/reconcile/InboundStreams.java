@@ -62,10 +62,6 @@ final class InboundStreams {
         }
     }
 
-    int getEventBytes() {
-        return fetchScheduler.getEventBytes();
-    }
-
     int countServersOnLinkTo(Peer peer) {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.dunmore.weft.federation.admission.ForkFloods;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.FetchScheduler.Candidate;
@@ -27,6 +28,7 @@ final class RoomFetcher implements Subscription.Listener {
     private final FetchScheduler scheduler;
     private final Dissemination tree;
     private final ReadRights rights;
+    private final ForkFloods forkFloods;
 
     private final InboundStreams streams;
     private final Map<Peer, RoomLink> linksByPeer;
@@ -35,14 +37,15 @@ final class RoomFetcher implements Subscription.Listener {
     RoomFetcher(
             FetchScheduler scheduler,
             Dissemination tree,
-            ReadRights rights,
+            LocalRoom local,
             InboundStreams streams,
             Map<Peer, RoomLink> linksByPeer) {
         this.scheduler = scheduler;
         this.streams = streams;
         this.linksByPeer = linksByPeer;
         this.tree = tree;
-        this.rights = rights;
+        rights = local.rights();
+        forkFloods = new ForkFloods(local.room());
     }
 
     /** Starts the trials that are due, and returns whether any announced event is still missing. */
@@ -54,6 +57,7 @@ final class RoomFetcher implements Subscription.Listener {
         List<Candidate> candidates = new ArrayList<>();
         boolean anyMissing = false;
         for (RoomLink link : links) {
+            checkForkFlood(link.getPeer(), now);
             Connection connection = link.getState().getConnection();
             long missingSinceMillis =
                     connection == null ? Scheduler.NEVER : findMissingSinceMillis(link, connection, now);
@@ -111,7 +115,7 @@ final class RoomFetcher implements Subscription.Listener {
                     && other.isOnTrial()
                     && other.getReason() == FetchReason.STALLED_SOURCE
                     && other.hasProgressed(now)
-                    && stream.getBytesPerSecond() <= other.getRivalGoodput(now) * eventBytes) {
+                    && stream.getBytesPerSecond() <= getRivalRate(stream.link.getPeer(), now)) {
                 subscription.yieldStream();
             }
         }
@@ -144,6 +148,30 @@ final class RoomFetcher implements Subscription.Listener {
         }
     }
 
+    @Override
+    public boolean checkForkFlood(Peer peer, long now) {
+        boolean flooded = forkFloods.isFlooding(peer.getName(), now);
+        if (flooded) {
+            peer.recordProvenFault(now);
+        }
+        return flooded;
+    }
+
+    /** Streams on a full link get equal shares, so a second one there must be clearly faster. */
+    @Override
+    public long getRivalRate(Peer peer, long now) {
+        long rate = getLink(peer).getSubscription().source.getRivalGoodput(now) * scheduler.getEventBytes();
+        for (InboundStream stream : streams.listStreams()) {
+            Peer rival = stream.link.getPeer();
+            if (rival.getSite().equals(peer.getSite())
+                    && getLink(rival).getSubscription().isAhead()
+                    && scheduler.hasRecentGapPack(now)) {
+                rate = Math.max(rate, 3 * stream.getBytesPerSecond() / 2);
+            }
+        }
+        return rate;
+    }
+
     private RoomLink getLink(Peer peer) {
         return requireNonNull(linksByPeer.get(peer));
     }
@@ -162,8 +190,10 @@ final class RoomFetcher implements Subscription.Listener {
     }
 
     private long findMissingSinceMillis(RoomLink link, Connection connection, long now) {
-        long lookupDelayMillis =
-                getRelation(link) == Relation.OFFER ? 0 : link.getPeer().getPeriodMillis();
+        Relation relation = getRelation(link);
+        boolean onlySource = relation == Relation.OFFER
+                || (relation == Relation.BRIDGE && link.getPeer().isSoleContact());
+        long lookupDelayMillis = onlySource ? 0 : link.getPeer().getPeriodMillis();
         return link.getState().announcedTips.getMissingSinceMillis(now, lookupDelayMillis, connection);
     }
 

@@ -81,7 +81,7 @@ public final class RoomReplica {
         inboundStreams = new InboundStreams(local, timer, importer, fetchScheduler, peers.getSites(), shared);
         outboundStreams = new OutboundStreams(local, timer, fetchScheduler, shared.loadBudgets.packCompactor);
         dissemination = owner.createDissemination(this);
-        fetcher = new RoomFetcher(fetchScheduler, dissemination, rights, inboundStreams, links);
+        fetcher = new RoomFetcher(fetchScheduler, dissemination, local, inboundStreams, links);
         refreshRights();
         timer.wakeNow();
     }

@@ -14,6 +14,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.fetch.FetchReason;
+import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.FetchSource;
 import org.dunmore.weft.federation.fetch.RateComparison;
 import org.dunmore.weft.federation.peer.Connection;
@@ -49,6 +50,12 @@ public final class Subscription implements InboundStream.Listener {
         void handleGapPack(Peer peer, int eventBytes, long now);
 
         void handleWonTrial(Peer peer);
+
+        /** Returns whether the forks of {@code peer} have flooded the room, and if so keeps it on probation. */
+        boolean checkForkFlood(Peer peer, long now);
+
+        /** Returns the bytes a second that a stream from {@code peer} must reach to be of use. */
+        long getRivalRate(Peer peer, long now);
     }
 
     final FetchSource source;
@@ -192,7 +199,7 @@ public final class Subscription implements InboundStream.Listener {
         }
         long now = local.getNow();
         source.recordChunk(now);
-        long rivalRate = ahead ? 0 : source.getRivalGoodput(now) * streams.getEventBytes();
+        long rivalRate = ahead ? 0 : listener.getRivalRate(peer, now);
         if (rateComparison.recordChunk(chunk.bytes().length, rivalRate, getWindowMillis(), now)) {
             yieldStream();
             return false;
@@ -336,12 +343,10 @@ public final class Subscription implements InboundStream.Listener {
 
     @Override
     public void chargeForks(int ownForkCount, int forkTipCount) {
+        boolean floodsForks = listener.checkForkFlood(peer, local.getNow());
         if (ownForkCount + forkTipCount == 0) {
             return;
         }
-        boolean floodsForks = local.room().getChains().getOrigins().stream()
-                .anyMatch(origin -> origin.getBranches().size() > RoomBudget.MAX_OWN_FORKS_PER_PACK
-                        && origin.getCertificate().name().equals(peer.getName()));
         // Extensions of stored forks cost as much as new forks.
         int chargedCount = floodsForks ? Math.max(ownForkCount, forkTipCount) : ownForkCount;
         if (chargedCount > 0) {
@@ -351,9 +356,7 @@ public final class Subscription implements InboundStream.Listener {
             budget.recordForkTips(local.getNow(), forkTipCount);
         }
         if (link.isSuspended()) {
-            if (floodsForks) {
-                peer.recordProvenFault(budget.getSuspendedUntil());
-            }
+
             suspendPeer();
         }
     }
@@ -453,8 +456,12 @@ public final class Subscription implements InboundStream.Listener {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
         List<Head> heads = HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins);
-        current.sendMessage(new Subscribe(
-                roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, inbound.getWindowBytes()));
+        // On a fast path a whole window arrives before the first pack shows that the trial has lost.
+        int creditBytes = source.isOnTrial() && FetchScheduler.hasShortPath(peer)
+                ? inbound.withholdCredit()
+                : inbound.getWindowBytes();
+        current.sendMessage(
+                new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, creditBytes));
         current.chargeOverhead(HeadsBuilder.estimateCost(local.room(), heads), "subscriptions");
     }
 

@@ -9,6 +9,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Networks and timings with which random runs once missed P4's bound. */
 class ForksOverSlowLinkTest {
@@ -46,9 +48,12 @@ class ForksOverSlowLinkTest {
     }
 
     /** Server 2 suspends its only neighbor, so each fetches a copy of 21 s. A discarded pack of 4,096 forks adds 8 s. */
-    @Test
-    void forksReachAServerWhoseOnlyNeighborIsHostile() {
-        Simulation simulation = new Simulation(1, 6);
+    @ParameterizedTest
+    @ValueSource(ints = {13, 45})
+    void forksReachAServerWhoseOnlyNeighborIsHostile(int seed) {
+
+        Simulation simulation = new Simulation(seed, 6);
+
         List<List<SimulatedServer>> sites =
                 List.of(simulation.selectServers(0, 1, 3, 5), simulation.selectServers(2, 4));
         labelSites(sites);
