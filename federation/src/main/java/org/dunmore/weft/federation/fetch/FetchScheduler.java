@@ -59,6 +59,7 @@ public final class FetchScheduler {
      *
      * @param lastStallMillis when this process last resumed after a pause
      * @param lastBusyMillis when this server last lacked the CPU to store what it had received
+     * @param relaysBusy whether the {@link TrialBudget} is exhausted
      * @param gapReported whether a stream or a tree neighbor claims that a large gap is on its way
      * @param sourceOverdue whether a peer that was delivering a gap has stopped responding
      * @param siteRank how many reachable members of this server's site rank above it
@@ -68,6 +69,7 @@ public final class FetchScheduler {
             long lastStallMillis,
             long lastBusyMillis,
 
+            boolean relaysBusy,
             boolean gapReported,
             boolean sourceOverdue,
             int siteRank,
@@ -189,7 +191,8 @@ public final class FetchScheduler {
         long progressMillis = candidate.relation == Relation.OFFER
                 ? storedMillis
                 : Math.max(storedMillis, Math.max(candidate.missingSinceMillis, room.lastBusyMillis));
-        long firstTurnMillis = progressMillis + (lastResort ? 3 : 1) * periodMillis;
+        long firstTurnMillis =
+                progressMillis + (lastResort ? 3 : 1) * periodMillis + (room.relaysBusy ? RELAY_PAUSE_MILLIS : 0);
         int rank = getRank(candidate, room);
         double rankLog = StrictMath.log1p(rank) / StrictMath.log(2);
         if (target == null && !((lastResort || rank > 0) && now - lastReportMillis < MAX_WAIT_MILLIS)) {
@@ -216,6 +219,7 @@ public final class FetchScheduler {
         Peer peer = candidate.source.getPeer();
         boolean goodputKnown = now - candidate.missingSinceMillis >= peer.getPeriodMillis();
         return room.unusedSites.contains(peer.getSite())
+                && !room.relaysBusy
                 && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
                 && (goodputKnown
                         || (target.getMissingCount() * eventBytes >= IMMEDIATE_TRIAL_BYTES && !hasShortPath(peer)));

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
+import org.dunmore.weft.federation.fetch.TrialBudget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.SiteMap;
@@ -60,6 +61,10 @@ final class InboundStreams {
         if (prefix != null) {
             shared.partialPacks.put(local.room().getNumber(), 0, prefix);
         }
+    }
+
+    TrialBudget getTrialBudget() {
+        return shared.trialBudget;
     }
 
     int countServersOnLinkTo(Peer peer) {

@@ -89,6 +89,7 @@ final class RoomFetcher implements Subscription.Listener {
                     new FetchScheduler.RoomState(
                             lastStallMillis,
                             lastBusyMillis,
+                            streams.getTrialBudget().isExhausted(now),
                             gapReported,
                             isGapSourceSilent(gapReported, now),
                             tree.getSiteRank(),

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.federation.fetch.TrialBudget;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -13,6 +14,7 @@ final class SharedResources {
 
     private static final int PACK_CACHE_BYTES = 2 << 20;
 
+    final TrialBudget trialBudget = new TrialBudget();
     final StreamTable streams;
     final LoadBudgets loadBudgets = new LoadBudgets();
     final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);

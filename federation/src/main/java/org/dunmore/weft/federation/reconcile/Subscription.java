@@ -320,7 +320,9 @@ public final class Subscription implements InboundStream.Listener {
         // While new packs wait for the CPU, no further stream can shorten the gap.
         long windowMillis = !useful && source.isActive() && streams.hasQueuedPacks() ? 0 : getWindowMillis();
         if (stream.duplicates.hasLost(maxShare, windowMillis, local.room().getLength(), now)) {
-
+            if (source.isActive() && source.getLossCount() == 0 && !link.isOnProbation() && !peer.isOverWan()) {
+                streams.getTrialBudget().recordNeedlessTrial(now);
+            }
             yieldStream();
         }
     }
