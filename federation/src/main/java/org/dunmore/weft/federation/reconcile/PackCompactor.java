@@ -3,13 +3,14 @@ package org.dunmore.weft.federation.reconcile;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.DensePacks;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses how much CPU a server spends to shorten a pack for a slow link. See journal/slow-links.md. */
 final class PackCompactor {
-    /** Smaller packs gain little. */
+    /** Packs of one chunk with fewer events gain little. */
     private static final int MIN_EVENT_COUNT = PackSizes.MIN_TARGET_COUNT;
 
     /** At this many bytes a second, dense packs take a quarter of the sender's core and a fifth of the receiver's. */
@@ -52,7 +53,8 @@ final class PackCompactor {
 
     /** {@code receiverKeepsUp} is false if the receiver's import is slower than the link. */
     Coding selectCoding(byte[] pack, int bytesPerSecond, boolean receiverKeepsUp, long now) {
-        if (PackCodec.readEventCount(pack) < MIN_EVENT_COUNT || bytesPerSecond >= MAX_RECOMPRESSED_RATE) {
+        boolean small = PackCodec.readEventCount(pack) < MIN_EVENT_COUNT && pack.length <= PackChunk.MAX_BYTES;
+        if (small || bytesPerSecond >= MAX_RECOMPRESSED_RATE) {
             return Coding.STORED;
         }
         if (bytesPerSecond >= MAX_DENSE_RATE || !receiverKeepsUp || denseBudget.getAvailableMillis(now) > now) {
