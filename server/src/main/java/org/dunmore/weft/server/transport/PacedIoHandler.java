@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
+    private final ClientPoller clients;
     private final PollInterval interval;
     private volatile @Nullable Thread loopThread;
     private long lastPollNanos = System.nanoTime();
+    private long lastClientPollNanos = lastPollNanos;
 
-    PacedIoHandler(IoHandler delegate, PollInterval interval) {
+    PacedIoHandler(IoHandler delegate, ClientPoller clients, PollInterval interval) {
+        this.clients = clients;
         this.delegate = delegate;
         this.interval = interval;
     }
@@ -30,7 +33,11 @@ final class PacedIoHandler implements IoHandler {
         if (getRemainingNanos() > 0) {
             return 0;
         }
-        lastPollNanos = System.nanoTime();
+        lastClientPollNanos = System.nanoTime();
+        if (lastClientPollNanos - lastPollNanos < interval.getNanos()) {
+            return clients.pollSockets();
+        }
+        lastPollNanos = lastClientPollNanos;
         return delegate.run(context);
     }
 
@@ -56,11 +63,12 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public void destroy() {
         delegate.destroy();
+        clients.close();
     }
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return delegate.register(handle);
+        return clients.mirrorRegistration(handle, delegate.register(handle));
     }
 
     @Override
@@ -69,6 +77,8 @@ final class PacedIoHandler implements IoHandler {
     }
 
     private long getRemainingNanos() {
-        return lastPollNanos + interval.getNanos() - System.nanoTime();
+        long now = System.nanoTime();
+        return Math.min(
+                lastPollNanos + interval.getNanos() - now, lastClientPollNanos + interval.getClientNanos() - now);
     }
 }

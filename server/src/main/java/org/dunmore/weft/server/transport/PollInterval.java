@@ -13,7 +13,7 @@ public final class PollInterval {
     /** Below this utilization, an interval short enough for that limit would seldom join two inputs. */
     private static final double MIN_UTILIZATION = 0.6;
 
-    /** The interval of a saturated loop while a gap arrives. A confirmation, which also waits for slices, has 100 ms. */
+    /** The interval of a saturated loop while a gap arrives. It applies only to peers. */
     private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** What is added for a loop that only waits for a core. Other processes then delay messages in any case. */
@@ -52,9 +52,15 @@ public final class PollInterval {
     private long slackMillis;
     private long busyResponseMillis;
     private long nanos;
+    private long clientNanos;
 
     public long getNanos() {
         return nanos;
+    }
+
+    /** Returns the interval for the sockets of clients, which is at most {@link #getNanos}. */
+    long getClientNanos() {
+        return clientNanos;
     }
 
     /** Returns the least time between two batches of responses to long polls. */
@@ -84,7 +90,9 @@ public final class PollInterval {
         meanUtilization += SAMPLE_WEIGHT * (utilization - meanUtilization);
         double loadNanos =
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
-        nanos = (long) (loadNanos + STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE));
+        double starvedNanos = STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE);
+        nanos = (long) (loadNanos + starvedNanos);
+        clientNanos = (long) (Math.min(loadNanos, SATURATED_NANOS) + starvedNanos);
         busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
         slackMillis = (long)

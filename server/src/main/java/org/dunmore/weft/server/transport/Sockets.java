@@ -2,13 +2,13 @@ package org.dunmore.weft.server.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -32,10 +32,12 @@ public final class Sockets {
     }
 
     public static EventLoop createEventLoop(PollInterval pollInterval) {
+        IoHandlerFactory epoll = EpollIoHandler.newFactory();
         IoEventLoopGroup group = new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory("weft-loop"),
-                executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pollInterval));
+                executor -> new PacedIoHandler(
+                        epoll.newHandler(executor), new ClientPoller(epoll.newHandler(executor)), pollInterval));
         return group.next();
     }
 
@@ -70,25 +72,29 @@ public final class Sockets {
         return openListener(
                 eventLoop,
                 address,
-                () -> TcpOptions.openReceiveWindow(new EpollServerSocketChannel()),
+                new ServerBootstrap()
+                        .channelFactory(() -> TcpOptions.openReceiveWindow(new EpollServerSocketChannel())),
                 driver::acceptChannel);
     }
 
-    /** Passes each channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
+    /** Passes each client's channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
     public static CompletableFuture<InetSocketAddress> openListener(
             EventLoop eventLoop, InetSocketAddress address, Consumer<SocketChannel> initializer) {
-        return openListener(eventLoop, address, EpollServerSocketChannel::new, initializer);
+        ServerBootstrap bootstrap = new ServerBootstrap()
+                .channel(EpollServerSocketChannel.class)
+                .attr(ClientPoller.IS_CLIENT, true)
+                .childAttr(ClientPoller.IS_CLIENT, true);
+        return openListener(eventLoop, address, bootstrap, initializer);
     }
 
     private static CompletableFuture<InetSocketAddress> openListener(
             EventLoop eventLoop,
             InetSocketAddress address,
-            ChannelFactory<EpollServerSocketChannel> factory,
+            ServerBootstrap bootstrap,
             Consumer<SocketChannel> initializer) {
         CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
-        ChannelFuture binding = new ServerBootstrap()
+        ChannelFuture binding = bootstrap
                 .group(eventLoop)
-                .channelFactory(factory)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,

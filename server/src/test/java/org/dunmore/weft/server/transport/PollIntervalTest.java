@@ -3,13 +3,19 @@ package org.dunmore.weft.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -84,6 +90,37 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    @Timeout(60)
+    void clientIsReadBetweenThePollsOfACatchUp() throws Exception {
+        interval.recordSample(1, 0, true);
+        AtomicBoolean readByClientPoller = new AtomicBoolean();
+        ChannelInboundHandlerAdapter echoHandler = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                readByClientPoller.set(StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getClassName().equals(ClientPoller.class.getName()))));
+                var _ = context.writeAndFlush(message);
+            }
+        };
+        EventLoop eventLoop = Sockets.createEventLoop(interval);
+        try (Socket socket = new Socket()) {
+            socket.connect(Sockets.openListener(
+                            eventLoop,
+                            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                            channel -> channel.pipeline().addLast(echoHandler))
+                    .get());
+            while (!readByClientPoller.get() && !Thread.interrupted()) {
+                socket.getOutputStream().write(1);
+                assertThat(socket.getInputStream().read()).isOne();
+            }
+            assertThat(readByClientPoller).isTrue();
+        } finally {
+            Sockets.stopEventLoop(eventLoop);
+        }
+    }
+
+    @Test
     void idleLoopPollsAtOnce() {
         createHandler().run(this);
         assertThat(pollCount).isOne();
@@ -127,6 +164,8 @@ class PollIntervalTest implements IoHandlerContext {
     private IoHandler createHandler() {
         Object pollCounter = Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, (_, _, _) -> ++pollCount);
-        return new PacedIoHandler((IoHandler) pollCounter, interval);
+        Object idleHandler =
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, (_, _, _) -> 0);
+        return new PacedIoHandler((IoHandler) pollCounter, new ClientPoller((IoHandler) idleHandler), interval);
     }
 }
