@@ -44,11 +44,14 @@ public final class PollInterval {
     /** Outside a catch-up, a loop below this utilization keeps up, so slack would only delay messages. */
     private static final double MIN_OVERLOAD_UTILIZATION = 0.8;
 
+    /** Above this run share, slack applies in any case, because it frees time that another process is waiting for. */
+    private static final double MIN_OVERLOAD_RUN_SHARE = 0.2;
+
     /** Six hops at this send interval stay below the time after which an announced event counts as withheld. */
     private static final long MAX_SEND_MILLIS = 100;
 
     private double meanWaitShare;
-    private double meanUtilization;
+    private double meanRunShare;
     private long slackMillis;
     private long busyResponseMillis;
     private long nanos;
@@ -87,18 +90,21 @@ public final class PollInterval {
     public void recordSample(double runShare, double waitShare, boolean catchingUp) {
         double utilization = Math.min(1, runShare + waitShare);
         meanWaitShare += SAMPLE_WEIGHT * (waitShare - meanWaitShare);
-        meanUtilization += SAMPLE_WEIGHT * (utilization - meanUtilization);
+        meanRunShare += SAMPLE_WEIGHT * (runShare - meanRunShare);
         double loadNanos =
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         double starvedNanos = STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE);
         nanos = (long) (loadNanos + starvedNanos);
-        clientNanos = (long) (Math.min(loadNanos, SATURATED_NANOS) + starvedNanos);
+        clientNanos = (long) (Math.min(loadNanos, (double) SATURATED_NANOS) + starvedNanos);
         busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
+        double overload = Math.max(
+                scaleExcess(meanRunShare + meanWaitShare, MIN_OVERLOAD_UTILIZATION),
+                scaleExcess(meanRunShare / (2 * MIN_OVERLOAD_RUN_SHARE), 0.5));
         slackMillis = (long)
                 (catchingUp
                         ? CATCH_UP_SLACK_MILLIS * utilization + STARVED_SLACK_MILLIS * starvation
-                        : STARVED_SLACK_MILLIS * starvation * scaleExcess(meanUtilization, MIN_OVERLOAD_UTILIZATION));
+                        : STARVED_SLACK_MILLIS * starvation * overload);
     }
 
     /** Maps the range from {@code threshold} to 1 onto that from 0 to 1. */
