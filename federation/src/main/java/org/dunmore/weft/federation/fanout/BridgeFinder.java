@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.fanout;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -81,6 +82,12 @@ final class BridgeFinder {
         for (var entry : presence.getAbsences().entrySet()) {
             Peer member = entry.getKey();
             long sinceMillis = entry.getValue().sinceMillis();
+            Connection connection = member.getConnection();
+            if (connection != null && !member.isMetered() && !connection.wasHeardSince(sinceMillis)) {
+                // The cut may have taken this connection too, and a quiet room would notice that only at its next
+                // event.
+                connection.checkAlive(0);
+            }
             boolean reached = wasReachedSince(member, sinceMillis);
             long dueMillis = reached && !member.isSoleContact()
                     ? Math.max(sinceMillis, member.getReachableSinceMillis()) + getDelayMillis(member)
@@ -102,8 +109,7 @@ final class BridgeFinder {
      */
     private void verifyPresentMembers(List<Peer> site, List<Peer> candidates) {
         List<Peer> present = site.stream().filter(this::isPresent).toList();
-        List<Peer> failed =
-                present.stream().filter(BridgeFinder::contradictsPresence).toList();
+        List<Peer> failed = present.stream().filter(this::contradictsPresence).toList();
         if (failed.isEmpty()) {
             return;
         }
@@ -141,8 +147,9 @@ final class BridgeFinder {
         return member.isConnected() || (!member.isUnreachable() && member.getLastReachedMillis() >= millis);
     }
 
-    private static boolean contradictsPresence(Peer member) {
-        return member.isUnreachable() && isCheapToProbe(member);
+    /** Failures from the split would make every server probe every returned member while the gaps cross. */
+    private boolean contradictsPresence(Peer member) {
+        return member.isUnreachable() && isCheapToProbe(member) && !planner.hasFailedBeforeHeal(member);
     }
 
     private static boolean isCheapToProbe(Peer member) {

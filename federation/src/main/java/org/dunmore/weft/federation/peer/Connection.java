@@ -10,7 +10,6 @@ import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -32,8 +31,6 @@ public final class Connection {
     /** The limit on the surcharge for one response, which takes 10 s to repay. */
     private static final int MAX_SITE_SURCHARGE = 500_000;
 
-    private static final long MIN_PONG_INTERVAL_MILLIS = 200;
-
     /** A flood costs each server about 250 KB before it is refused, so this keeps it to 50 kB/s for a site. */
     private static final int WAN_REFUSAL_FACTOR = 5;
 
@@ -43,18 +40,8 @@ public final class Connection {
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
-    /** The peer's requests wait while this much is unsent. */
-    private static final int MAX_UNSENT_BYTES = 1 << 20;
-
-    private static final int CLOSE_UNSENT_BYTES = 8 << 20;
-
     /** What the heap spends on a queued message beyond its frame. */
     private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 128;
-
-    private static final int MIN_WRITE_WINDOW_BYTES = PackChunk.MIN_BYTES;
-    private static final int MAX_WRITE_WINDOW_BYTES = 256 * 1024;
-
-    private static final long WRITE_TIMEOUT_MILLIS = 60_000;
 
     /** What a connection needs from the node. */
     interface Owner {
@@ -100,6 +87,7 @@ public final class Connection {
     private final FairQueue.Worker inboundWorker = new InboundWorker();
     private final FairQueue.Worker outboundWorker = new OutboundWorker();
     private final SendBatch batch;
+    private final WriteWindow writeWindow;
     private final Alarm writeAlarm;
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
@@ -110,11 +98,7 @@ public final class Connection {
     private boolean reading = true;
     private long overheadAllowance;
     private int queuedBytes;
-    private int unsentBytes;
-    private long lastWrittenMillis;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
-    private long lastPongMillis = Scheduler.DISTANT_PAST;
-    private double recentWrittenBytes;
 
     Connection(
             long id,
@@ -134,6 +118,7 @@ public final class Connection {
         lastUsedMillis = openedMillis;
         liveness = new Liveness(scheduler, peer.path, timeout, new LivenessListener());
         batch = new SendBatch(this, scheduler);
+        writeWindow = new WriteWindow(peer.path);
         writeAlarm = new Alarm(scheduler, this::checkWriteProgress);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }
@@ -194,15 +179,11 @@ public final class Connection {
         }
         batch.releaseOutput();
         byte[] frame = MessageCodec.encode(message);
-        long now = scheduler.getNow();
-        if (unsentBytes == 0) {
-            recordWritten(now, 0);
-        }
-        unsentBytes += frame.length;
+        writeWindow.recordQueued(frame.length, scheduler.getNow());
         sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
         liveness.recordSent(message);
-        if (isWriteBlocked()) {
+        if (writeWindow.isBlocked(scheduler.getNow())) {
             writeAlarm.wakeNow();
         }
     }
@@ -225,12 +206,12 @@ public final class Connection {
 
     /** Returns the bytes that the socket took in about the last second. */
     public int getWriteRate() {
-        return (int) recentWrittenBytes;
+        return writeWindow.getWriteRate();
     }
 
     /** Returns the size of the next chunk of a large pack. A live event may wait behind one. */
     public int getChunkBytes() {
-        return Math.clamp(getWriteWindowBytes() / 2, PackChunk.MIN_BYTES, PackChunk.MAX_BYTES);
+        return writeWindow.getChunkBytes();
     }
 
     public void scheduleInbound(StreamWorker stream) {
@@ -324,10 +305,7 @@ public final class Connection {
 
     void recordReceived(Message message, int frameBytes) {
         liveness.recordReceived(message, frameBytes);
-        if (message instanceof Ping
-                && unsentBytes < MAX_UNSENT_BYTES
-                && scheduler.getNow() - lastPongMillis >= MIN_PONG_INTERVAL_MILLIS) {
-            lastPongMillis = scheduler.getNow();
+        if (message instanceof Ping && writeWindow.acceptsResponses() && liveness.tryAcquirePong()) {
             sendMessage(new Pong(true));
         }
     }
@@ -344,8 +322,7 @@ public final class Connection {
     }
 
     void handleWritten(int frameBytes) {
-        unsentBytes -= frameBytes;
-        recordWritten(scheduler.getNow(), frameBytes);
+        writeWindow.recordWritten(frameBytes, scheduler.getNow());
         activateWorkers();
     }
 
@@ -370,18 +347,6 @@ public final class Connection {
         activateOutbound();
     }
 
-    private void recordWritten(long now, int bytes) {
-        recentWrittenBytes = recentWrittenBytes * Math.max(0, 1 - (now - lastWrittenMillis) / 1000.0) + bytes;
-        lastWrittenMillis = now;
-    }
-
-    /** A quarter of a second of data keeps the link full, and bounds the wait of live events behind a gap. */
-    private int getWriteWindowBytes() {
-        return peer.isOverWan()
-                ? Math.clamp(getWriteRate() / 4, MIN_WRITE_WINDOW_BYTES, MAX_WRITE_WINDOW_BYTES)
-                : MAX_WRITE_WINDOW_BYTES;
-    }
-
     private void activateInbound() {
         if (inboundWorker.hasWork()) {
             owner.getInboundQueue()
@@ -399,14 +364,9 @@ public final class Connection {
         }
     }
 
-    private boolean isWriteBlocked() {
-        return unsentBytes > CLOSE_UNSENT_BYTES
-                || (unsentBytes > 0 && scheduler.getNow() - lastWrittenMillis > WRITE_TIMEOUT_MILLIS);
-    }
-
     private void checkWriteProgress() {
-        if (isWriteBlocked()) {
-            close(true, "peer does not read: " + unsentBytes + " bytes are unsent");
+        if (writeWindow.isBlocked(scheduler.getNow())) {
+            close(true, "peer does not read: " + writeWindow.getUnsentBytes() + " bytes are unsent");
         }
     }
 
@@ -468,7 +428,7 @@ public final class Connection {
         }
 
         private boolean hasMessage() {
-            return !messages.isEmpty() && unsentBytes < MAX_UNSENT_BYTES;
+            return !messages.isEmpty() && writeWindow.acceptsResponses();
         }
 
         private boolean hasStream() {
@@ -479,7 +439,7 @@ public final class Connection {
     private final class OutboundWorker implements FairQueue.Worker {
         @Override
         public boolean hasWork() {
-            return open && !outboundStreams.isEmpty() && unsentBytes < getWriteWindowBytes() && !isThrottled();
+            return open && !outboundStreams.isEmpty() && writeWindow.acceptsPacks() && !isThrottled();
         }
 
         @Override

@@ -10,10 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
-import org.dunmore.weft.federation.peer.UpkeepBudget.Share;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each peer is dialed (docs/connections.md). Nothing else dials. A caller repeats its request within
@@ -24,23 +22,11 @@ public final class ConnectionPlanner {
 
     /** Bounds the CPU time and sockets of the dials that the budget does not limit. */
     private static final int UNBUDGETED_DIALS_PER_SECOND = 30;
-    /** A server that stored an event within this time is not idle, so the limit on idle traffic does not apply. */
-    private static final long ACTIVE_MILLIS = 3000;
-
-    private static final long ACTIVE_SEARCH_MILLIS = 60_000;
-    /** Such a server retries a {@link DialPriority#GAP} on a LAN this many times as often. */
-    private static final int ACTIVE_GAP_FACTOR = 4;
-    /** If either end is metered, the retry intervals for a WAN are multiplied by this, and all urgent ones are equal. */
-    private static final int METERED_RETRY_FACTOR = 12;
-
-    /** While the budget is short, a pair that its other end searches is dialed this many times less often. */
-    private static final int DEFERRED_SEARCH_FACTOR = 4;
 
     private static final long FIRST_LAZY_TIMEOUT_MILLIS = 15_000;
     /** One handshake in 3 s. */
     private static final int OVERDUE_LINK_BYTES_PER_SECOND = 1000;
 
-    private static final long RECENT_RECOVERY_MILLIS = 60_000;
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
     private static final long POLL_MILLIS = 200;
@@ -56,15 +42,13 @@ public final class ConnectionPlanner {
         long getLastAppendMillis();
     }
 
-    /** {@code waitRatio} is the time since the request, or for a retry since the last dial, in retry intervals. */
     private record Candidate(DialNeed need, DialPriority priority, double waitRatio) {}
 
     private final Scheduler scheduler;
-    private final Peer self;
     private final Collection<Peer> peers;
     private final SoleContacts soleContacts = new SoleContacts(new SoleContactListener());
     private final boolean metered;
-    private final SiteMap sites;
+    private final DialPolicy policy;
     private final UplinkMonitor uplink;
     private final Listener listener;
     private final Dialer dialer;
@@ -87,12 +71,11 @@ public final class ConnectionPlanner {
             UplinkMonitor uplink,
             Listener listener) {
         this.scheduler = scheduler;
-        this.self = self;
         this.peers = peers;
         this.metered = metered;
-        this.sites = sites;
         this.uplink = uplink;
         this.listener = listener;
+        policy = new DialPolicy(self, peers, metered, sites, uplink, listener::getLastAppendMillis);
         dialer = new Dialer(scheduler, new DialListener());
         budget = new UpkeepBudget(metered, uplink, scheduler::drawFraction);
         alarm = new Alarm(scheduler, this::planDials);
@@ -117,6 +100,11 @@ public final class ConnectionPlanner {
             DialNeed need = getNeed(peer);
             renewLease(need, need.probes, priority);
         }
+    }
+
+    /** Returns whether a heal is running that began after the last failed dial of {@code peer}. */
+    public boolean hasFailedBeforeHeal(Peer peer) {
+        return peer.getLastFailedAttemptMillis() < uplink.getHealStartMillis() && uplink.isHealing(scheduler.getNow());
     }
 
     Dialer getDialer() {
@@ -170,7 +158,7 @@ public final class ConnectionPlanner {
             need.firstLazyRenewedMillis = now;
         }
         if (priority == DialPriority.GAP) {
-            need.gapRenewedMillis = now;
+            need.gapLeaseEndMillis = now + LEASE_MILLIS;
         }
         leases.renewLease(priority, now + LEASE_MILLIS);
     }
@@ -204,10 +192,7 @@ public final class ConnectionPlanner {
                 .toList();
         sitePeers.forEach(other -> getNeed(other).siteRecoveredMillis = now);
         soleContacts.recordRecovery(sitePeers);
-        long outageMillis = Math.min(peer.getUnreachableSinceMillis(), now - RECENT_RECOVERY_MILLIS);
-        boolean first = sitePeers.stream()
-                .allMatch(other -> other.isUnreachable() || other.getRecoveredMillis() < outageMillis);
-        if (first && !metered && !peer.isSeedPlaceholder()) {
+        if (!metered && !peer.isSeedPlaceholder()) {
             soleContacts.startCheck(peer, sitePeers, now);
         }
     }
@@ -227,14 +212,11 @@ public final class ConnectionPlanner {
                 nextMillis = Math.min(nextMillis, need.dueMillis);
                 continue;
             }
-            DialPriority priority = findEffectivePriority(need, now);
+            DialPriority priority = policy.findPriority(need, now);
             if (priority == null || !mayDial(need.peer)) {
                 iterator.remove();
             } else {
-                long waitMillis = now - (need.isRetry() ? need.lastDialMillis : need.requestedMillis);
-                double waitRatio = (double) waitMillis / getRetryMillis(need.peer, priority);
-                boolean defers = priority == DialPriority.SEARCH && isSearchedByPeer(need.peer);
-                candidates.add(new Candidate(need, priority, defers ? waitRatio / DEFERRED_SEARCH_FACTOR : waitRatio));
+                candidates.add(new Candidate(need, priority, policy.getWaitRatio(need, priority, now)));
             }
         }
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
@@ -248,42 +230,6 @@ public final class ConnectionPlanner {
         alarm.wakeAt(Math.max(nextMillis, now + MIN_PLAN_INTERVAL_MILLIS));
     }
 
-    private @Nullable DialPriority findEffectivePriority(DialNeed need, long now) {
-        DialPriority priority = need.findPriority(now);
-        if (need.peer.failureCount == 0) {
-            return priority;
-        }
-        // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
-        boolean raised = priority == DialPriority.FIRST_LAZY
-                && uplink.hasRateEvidence()
-                && need.lastDialMillis < uplink.getHealStartMillis();
-        // GAP retries overlap, and their repeated SYNs take 12 kbit/s for each peer.
-        boolean lowered = priority == DialPriority.GAP && need.peer.isOverWan() && isLinkProbablyUp(need);
-        return raised || lowered ? DialPriority.REQUIRED : priority;
-    }
-
-    /** Returns whether the peer's site is connected, or may have been lost again only because its link is full. */
-    private boolean isLinkProbablyUp(DialNeed need) {
-        Peer peer = need.peer;
-        long recoveredMillis = Math.max(need.siteRecoveredMillis, peer.getRecoveredMillis());
-        return (!uplink.hasRateEvidence()
-                        && peer.getUnreachableSinceMillis() - recoveredMillis < RECENT_RECOVERY_MILLIS)
-                || peers.stream()
-                        .anyMatch(other -> other.isConnected()
-                                && other.sharesSiteWith(peer)
-                                && other.getSite().equals(peer.getSite()));
-    }
-
-    /** Either end can find a working pair, so a hash assigns each pair to one of them. A small site searches all of its pairs, because it confirms a sole contact sooner. */
-    private boolean isSearchedByPeer(Peer peer) {
-        boolean lowerEndSearches = ((peer.getNameHash() ^ self.getNameHash()) & 1) == 0;
-        return !peer.isMetered()
-                && (sites.getOwnSiteSize() > SoleContacts.SMALL_SITE_SIZE
-                        || peer.getAddresses().isEmpty())
-                && !self.getAddresses().isEmpty()
-                && (peer.getAddresses().isEmpty() || lowerEndSearches == (peer.getNameHash() < self.getNameHash()));
-    }
-
     /** Dials or secures if that is due, and returns when to call again. */
     private long advanceNeed(DialNeed need, DialPriority priority, long now) {
         Peer peer = need.peer;
@@ -291,26 +237,25 @@ public final class ConnectionPlanner {
             listener.onDescriptorMissing();
             return now + LEASE_MILLIS;
         }
-        if (isHandshakeFree(need, now) && !peer.isConnected()) {
+        if (policy.isHandshakeFree(need, now) && !peer.isConnected()) {
             dialer.secureDial(peer);
         }
         long dueMillis =
                 Math.max(need.lastDialMillis + getIntervalMillis(need, priority), peer.protocolFaults.getEndMillis());
+        dueMillis = Math.max(dueMillis, policy.getYieldEndMillis(peer, priority));
         if (now < dueMillis) {
             return dueMillis;
         }
         boolean expectsQueue = peer.isOverWan() && uplink.getSlowdown(now) > 1;
         boolean mayOverlap =
                 peer.failureCount > 0 && (!expectsQueue || need.failureOutdated || priority == DialPriority.GAP);
-        if (dialer.hasDial(peer, mayOverlap) || (!priority.isUrgent() && uplink.isHealStarting(now))) {
+        if (dialer.hasDial(peer, mayOverlap)) {
             return now + POLL_MILLIS;
         }
         long timeoutMillis =
                 Math.max(Dialer.getTimeoutMillis(peer, expectsQueue), soleContacts.getWitnessTimeoutMillis(peer))
                         + (peer.isOverWan() ? uplink.getMaxCongestionMillis(now) : 0);
-        Cost cost = need.isRetry()
-                ? getRetryCost(peer, priority, timeoutMillis, now)
-                : priority.isUrgent() ? findUrgentCost(need, now) : getOptionalCost(need, now);
+        Cost cost = policy.findCost(need, priority, timeoutMillis, now);
         if (cost != null) {
             dueMillis = tryChargeOverdueLink(need, priority, cost, now) ? now : budget.tryCharge(cost, now);
         } else if (!unbudgetedDials.tryAcquire(now)) {
@@ -323,7 +268,7 @@ public final class ConnectionPlanner {
         need.failureOutdated = false;
         soleContacts.recordDial(peer, now);
         dialer.startDial(peer, timeoutMillis, cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
-        return now + Math.min(POLL_MILLIS, getRetryMillis(peer, priority));
+        return now + Math.min(POLL_MILLIS, policy.getRetryMillis(peer, priority));
     }
 
     /** Charges a room's first lazy link outside the budget once it has waited too long, unless the link may be very slow. */
@@ -342,74 +287,9 @@ public final class ConnectionPlanner {
 
     private long getIntervalMillis(DialNeed need, DialPriority priority) {
         if (need.isRetry()) {
-            return getRetryMillis(need.peer, priority);
+            return policy.getRetryMillis(need.peer, priority);
         }
         return need.failureOutdated || need.peer.lastReachedMillis >= need.lastDialMillis ? 0 : POLL_MILLIS;
-    }
-
-    private long getRetryMillis(Peer peer, DialPriority priority) {
-        if (metered || peer.isMetered()) {
-            return METERED_RETRY_FACTOR * (priority.isUrgent() ? DialPriority.GAP : priority).getRetryMillis(true);
-        }
-        return (peer.handshakeFailed ? DialPriority.SEARCH : priority).getRetryMillis(peer.isOverWan());
-    }
-
-    private Cost getRetryCost(Peer peer, DialPriority priority, long timeoutMillis, long now) {
-        int bytes = UpkeepBudget.SYN_BYTES * (metered ? countSyns(timeoutMillis) : 1);
-        if (!priority.isUrgent()) {
-            Cost cost = createCost(Share.SEARCH_RETRY, bytes, peer);
-            boolean active =
-                    !metered && peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_SEARCH_MILLIS;
-            // A relay reports a route when it has one, so a repeated dial through relays sends nothing.
-            return new Cost(
-                    cost.share(),
-                    active ? bytes / ACTIVE_GAP_FACTOR : bytes,
-                    peer.getAddresses().isEmpty() ? 0 : cost.siteBytes(),
-                    cost.saturatedSite());
-        }
-        if (priority != DialPriority.GAP) {
-            return createCost(Share.URGENT_RETRY, bytes, peer);
-        }
-        boolean active = !metered && !peer.isOverWan() && now - listener.getLastAppendMillis() < ACTIVE_MILLIS;
-        return new Cost(Share.URGENT_RETRY, active ? bytes / ACTIVE_GAP_FACTOR : bytes, 0, false);
-    }
-
-    /** On a slow link, hundreds of simultaneous connections lose most of their packets, and time out again and again. */
-    private boolean isHandshakeFree(DialNeed need, long now) {
-        return need.needsUrgentConnection(now)
-                && (!need.peer.isOverWan()
-                        || need.peer.isSoleContact()
-                        || now - need.gapRenewedMillis <= LEASE_MILLIS
-                        || !uplink.isSlowLinkFull(now));
-    }
-
-    private @Nullable Cost findUrgentCost(DialNeed need, long now) {
-        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now)
-                ? createCost(Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, need.peer)
-                : null;
-    }
-
-    private Cost getOptionalCost(DialNeed need, long now) {
-        DialPriority priority = need.connections.findPriority(now);
-        if (priority != null && need.peer.getMinRoundTripMillis() >= 0) {
-            Share share = priority == DialPriority.SEARCH ? Share.AUDIT : Share.LAZY_LINK;
-            return createCost(share, UpkeepBudget.HANDSHAKE_BYTES, need.peer);
-        }
-        Share share = need.findPriority(now) == DialPriority.SEARCH ? Share.FIRST_PROBE : Share.LAZY_LINK;
-        return createCost(share, UpkeepBudget.PROBE_BYTES, need.peer);
-    }
-
-    private Cost createCost(Share share, int bytes, Peer peer) {
-        return new Cost(
-                share,
-                bytes,
-                peer.isOverWan() ? bytes * sites.getOwnSiteSize() : 0,
-                uplink.isSiteSaturated(peer, scheduler.getNow()));
-    }
-
-    /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */
-    private static int countSyns(long timeoutMillis) {
-        return Long.SIZE - Long.numberOfLeadingZeros(timeoutMillis / 1000 + 1);
     }
 
     private final class SoleContactListener implements SoleContacts.Listener {
@@ -435,7 +315,8 @@ public final class ConnectionPlanner {
         public void onAnswered(Peer peer, boolean handshakeCharged) {
             long now = scheduler.getNow();
             DialNeed need = getNeed(peer);
-            if (!peer.isConnected() && (peer.handshakeFailed || isHandshakeFree(need, now) || handshakeCharged)) {
+            if (!peer.isConnected()
+                    && (peer.handshakeFailed || policy.isHandshakeFree(need, now) || handshakeCharged)) {
                 dialer.secureDial(peer);
             }
             if (!peer.handshakeFailed) {

@@ -53,8 +53,8 @@ final class DialNeed {
     /** Whether another peer has recovered since the last dial, so that the next one does not count as a retry. */
     boolean failureOutdated;
 
-    /** When a {@link DialPriority#GAP} request was last renewed. The request for a connection follows that for a probe. */
-    long gapRenewedMillis = Scheduler.DISTANT_PAST;
+    /** When a {@link DialPriority#GAP} request expires. It outlasts an answered probe, for the connection that follows. */
+    long gapLeaseEndMillis;
     /** When another peer of this one's site last recovered. */
     long siteRecoveredMillis = Scheduler.DISTANT_PAST;
 

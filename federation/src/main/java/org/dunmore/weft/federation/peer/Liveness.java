@@ -12,6 +12,7 @@ final class Liveness {
     private static final long STALL_GRACE_MILLIS = 800;
 
     private static final long MAX_RESPONSE_MILLIS = 40_000;
+    private static final long MIN_PONG_INTERVAL_MILLIS = 200;
 
     /** Receives expired deadlines. */
     interface Listener {
@@ -34,6 +35,7 @@ final class Liveness {
     private boolean heard;
     private long lastHeardMillis;
     private long lastPingMillis = Scheduler.DISTANT_PAST;
+    private long lastPongMillis = Scheduler.DISTANT_PAST;
     private long requestMillis;
     private long responseDeadline = Scheduler.NEVER;
     private long overdueDeadline = Scheduler.NEVER;
@@ -87,8 +89,16 @@ final class Liveness {
         return unanswered;
     }
 
+    /** Returns whether a ping may be answered at once, and if so records that it is. */
+    boolean tryAcquirePong() {
+        boolean permitted = scheduler.getNow() - lastPongMillis >= MIN_PONG_INTERVAL_MILLIS;
+        lastPongMillis = permitted ? scheduler.getNow() : lastPongMillis;
+        return permitted;
+    }
+
     void recordSent(Message message) {
         long now = scheduler.getNow();
+        boolean expectsImmediatePong = message instanceof Ping && now - lastPingMillis >= 2 * MIN_PONG_INTERVAL_MILLIS;
         if (message instanceof Ping) {
             lastPingMillis = now;
             awaitsPong = true;
@@ -97,7 +107,9 @@ final class Liveness {
         if (!(message instanceof Pong) && !awaitsResponse()) {
             requestMillis = now;
             responseDeadline = now + timeout.getTimeoutMillis(now);
-            overdueDeadline = now + timeout.getOverdueMillis(now);
+            overdueDeadline = now
+                    + timeout.getOverdueMillis(now)
+                    - (expectsImmediatePong ? ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS : 0);
             alarm.wakeAt(overdueDeadline);
         }
     }

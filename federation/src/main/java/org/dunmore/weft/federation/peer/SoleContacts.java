@@ -23,6 +23,9 @@ final class SoleContacts {
     /** With more reachable peers than this for each unreachable one, the site has failed servers and no cut. */
     private static final int MAX_REACHABLE_RATIO = 3;
 
+    /** A failure within this time of a recovery may come from a full link. */
+    static final long RECENT_RECOVERY_MILLIS = 60_000;
+
     /** Connects the checks to the planner. */
     interface Listener {
         long getLastDialMillis(Peer peer);
@@ -79,8 +82,12 @@ final class SoleContacts {
         sitePeers.forEach(peer -> peer.soleContact = false);
     }
 
-    /** Starts the check of {@code contact}, the first to recover of a site whose other servers are {@code sitePeers}. */
+    /** Starts the check of {@code contact}, unless one of {@code sitePeers}, the others of its site, has recovered before it. */
     void startCheck(Peer contact, Collection<Peer> sitePeers, long now) {
+        long outageMillis = Math.min(contact.getUnreachableSinceMillis(), now - RECENT_RECOVERY_MILLIS);
+        if (sitePeers.stream().anyMatch(peer -> !peer.isUnreachable() && peer.getRecoveredMillis() >= outageMillis)) {
+            return;
+        }
         List<Peer> unreachablePeers = sitePeers.stream()
                 .filter(Peer::isUnreachable)
                 // A peer that failed before the split says nothing about the link.

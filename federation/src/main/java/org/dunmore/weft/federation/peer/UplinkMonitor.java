@@ -8,8 +8,6 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** Decides how far optional dials yield to a heal or to a saturated WAN link (docs/connections.md#yielding). */
 final class UplinkMonitor {
-    /** After the first recovery of an episode, the urgent dials have this long to connect and start their gaps. */
-    private static final long RECOVERY_YIELD_MILLIS = 3000;
     /** Recoveries, or signs of saturation, that are at most this far apart belong to one episode. */
     private static final long EPISODE_GAP_MILLIS = 30_000;
 
@@ -77,11 +75,6 @@ final class UplinkMonitor {
 
     long getHealStartMillis() {
         return firstRecoveryMillis;
-    }
-
-    /** Returns whether a heal has only just begun, so that no optional dial may start. */
-    boolean isHealStarting(long now) {
-        return now - firstRecoveryMillis < RECOVERY_YIELD_MILLIS;
     }
 
     /**

@@ -1,0 +1,168 @@
+package org.dunmore.weft.federation.peer;
+
+import java.util.Collection;
+import java.util.function.LongSupplier;
+import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
+import org.dunmore.weft.federation.peer.UpkeepBudget.Share;
+import org.jspecify.annotations.Nullable;
+
+/** The priority, interval and cost of a requested dial (docs/connections.md#priorities). It changes no state. */
+final class DialPolicy {
+    /** A server that stored an event within this time is not idle, so the limit on idle traffic does not apply. */
+    private static final long ACTIVE_MILLIS = 60_000;
+    /** The same for a {@link DialPriority#GAP}, whose faster retries cost more CPU time. */
+    private static final long ACTIVE_GAP_MILLIS = 3000;
+    /** Such a server retries a {@link DialPriority#GAP} on a LAN, and searches over a WAN, this many times as often. */
+    private static final int ACTIVE_RETRY_FACTOR = 4;
+    /** If either end is metered, the retry intervals for a WAN are multiplied by this, and all urgent ones are equal. */
+    private static final int METERED_RETRY_FACTOR = 12;
+
+    /** While the budget is short, a pair that its other end searches is dialed this many times less often. */
+    private static final int DEFERRED_SEARCH_FACTOR = 4;
+
+    private final Peer self;
+    private final Collection<Peer> peers;
+    private final boolean metered;
+    private final SiteMap sites;
+    private final UplinkMonitor uplink;
+    private final LongSupplier lastAppendMillis;
+
+    /** {@code peers} is a view of all peers. */
+    DialPolicy(
+            Peer self,
+            Collection<Peer> peers,
+            boolean metered,
+            SiteMap sites,
+            UplinkMonitor uplink,
+            LongSupplier lastAppendMillis) {
+        this.self = self;
+        this.peers = peers;
+        this.metered = metered;
+        this.sites = sites;
+        this.uplink = uplink;
+        this.lastAppendMillis = lastAppendMillis;
+    }
+
+    /** Returns the priority of the next dial, or null if all requests have expired. */
+    @Nullable
+    DialPriority findPriority(DialNeed need, long now) {
+        DialPriority priority = need.findPriority(now);
+        // GAP retries overlap, and their repeated SYNs take 12 kbit/s for each peer.
+        boolean lowered =
+                priority == DialPriority.GAP && need.isRetry() && need.peer.isOverWan() && isLinkProbablyUp(need);
+        return lowered ? DialPriority.REQUIRED : priority;
+    }
+
+    /** Returns the time since the request, or for a retry since the last dial, in retry intervals. */
+    double getWaitRatio(DialNeed need, DialPriority priority, long now) {
+        long waitMillis = now - (need.isRetry() ? need.lastDialMillis : need.requestedMillis);
+        boolean deferred = priority == DialPriority.SEARCH && isSearchedByPeer(need.peer);
+        return (double) waitMillis / getRetryMillis(need.peer, priority) / (deferred ? DEFERRED_SEARCH_FACTOR : 1);
+    }
+
+    long getRetryMillis(Peer peer, DialPriority priority) {
+        if (metered || peer.isMetered()) {
+            return METERED_RETRY_FACTOR * (priority.isUrgent() ? DialPriority.GAP : priority).getRetryMillis(true);
+        }
+        return (peer.handshakeFailed ? DialPriority.SEARCH : priority).getRetryMillis(peer.isOverWan());
+    }
+
+    /** Returns until when a dial leaves the links and the CPU to the latest heal. */
+    long getYieldEndMillis(Peer peer, DialPriority priority) {
+        boolean local = !peer.isShared() && !peer.isOverWan();
+        return uplink.getHealStartMillis()
+                + (local && !priority.isUrgent() ? DialPriority.FIRST_LAZY : priority).getHealYieldMillis();
+    }
+
+    /**
+     * Returns whether an answered dial is secured without a charge. On a slow link, hundreds of simultaneous connections
+     * would lose most of their packets and time out repeatedly.
+     */
+    boolean isHandshakeFree(DialNeed need, long now) {
+        return need.needsUrgentConnection(now)
+                && (!need.peer.isOverWan()
+                        || need.peer.isSoleContact()
+                        || now < need.gapLeaseEndMillis
+                        || !uplink.isSlowLinkFull(now));
+    }
+
+    /** Returns the cost of a dial that lasts {@code timeoutMillis}, or null if it is outside the budget. */
+    @Nullable
+    Cost findCost(DialNeed need, DialPriority priority, long timeoutMillis, long now) {
+        if (need.isRetry()) {
+            return getRetryCost(need.peer, priority, timeoutMillis, now);
+        }
+        if (!priority.isUrgent()) {
+            return getOptionalCost(need, now);
+        }
+        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now)
+                ? createCost(Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, need.peer, now)
+                : null;
+    }
+
+    /** Returns whether the peer's site is connected, or may have been lost again only because its link is full. */
+    private boolean isLinkProbablyUp(DialNeed need) {
+        Peer peer = need.peer;
+        long contactMillis =
+                peer.getUnreachableSinceMillis() - Math.max(need.siteRecoveredMillis, peer.getRecoveredMillis());
+        return (contactMillis < SoleContacts.RECENT_RECOVERY_MILLIS && !uplink.hasRateEvidence())
+                || peers.stream()
+                        .anyMatch(other -> other.isConnected()
+                                && other.sharesSiteWith(peer)
+                                && other.getSite().equals(peer.getSite()));
+    }
+
+    /**
+     * Either end can find a working pair, so a hash assigns each pair to one of them. A small site searches all of its
+     * pairs, because it confirms a sole contact sooner than the other end.
+     */
+    private boolean isSearchedByPeer(Peer peer) {
+        boolean lowerEndSearches = ((peer.getNameHash() ^ self.getNameHash()) & 1) == 0;
+        boolean assignedToPeer = sites.getOwnSiteSize() > SoleContacts.SMALL_SITE_SIZE
+                && lowerEndSearches == (peer.getNameHash() < self.getNameHash());
+        return !peer.isMetered()
+                && !self.getAddresses().isEmpty()
+                && (peer.getAddresses().isEmpty() || assignedToPeer);
+    }
+
+    private Cost getRetryCost(Peer peer, DialPriority priority, long timeoutMillis, long now) {
+        int bytes = UpkeepBudget.SYN_BYTES * (metered ? countSyns(timeoutMillis) : 1);
+        long activeMillis = priority == DialPriority.GAP ? ACTIVE_GAP_MILLIS : ACTIVE_MILLIS;
+        int activeBytes =
+                !metered && now - lastAppendMillis.getAsLong() < activeMillis ? bytes / ACTIVE_RETRY_FACTOR : bytes;
+        return switch (priority) {
+            case GAP -> new Cost(Share.URGENT_RETRY, peer.isOverWan() ? bytes : activeBytes, 0, false);
+            case REQUIRED -> createCost(Share.URGENT_RETRY, bytes, peer, now);
+            // A relay reports a route when it has one, so a repeated dial through relays sends nothing.
+            case FIRST_LAZY, LAZY, SEARCH ->
+                new Cost(
+                        Share.SEARCH_RETRY,
+                        peer.isOverWan() ? activeBytes : bytes,
+                        peer.getAddresses().isEmpty() ? 0 : getSiteBytes(bytes, peer),
+                        uplink.isSiteSaturated(peer, now));
+        };
+    }
+
+    private Cost getOptionalCost(DialNeed need, long now) {
+        DialPriority priority = need.connections.findPriority(now);
+        if (priority != null && need.peer.getMinRoundTripMillis() >= 0) {
+            Share share = priority == DialPriority.SEARCH ? Share.AUDIT : Share.LAZY_LINK;
+            return createCost(share, UpkeepBudget.HANDSHAKE_BYTES, need.peer, now);
+        }
+        Share share = need.findPriority(now) == DialPriority.SEARCH ? Share.FIRST_PROBE : Share.LAZY_LINK;
+        return createCost(share, UpkeepBudget.PROBE_BYTES, need.peer, now);
+    }
+
+    private Cost createCost(Share share, int bytes, Peer peer, long now) {
+        return new Cost(share, bytes, getSiteBytes(bytes, peer), uplink.isSiteSaturated(peer, now));
+    }
+
+    private int getSiteBytes(int bytes, Peer peer) {
+        return peer.isOverWan() ? bytes * sites.getOwnSiteSize() : 0;
+    }
+
+    /** TCP repeats an unanswered SYN after 1, 3, 7, ... seconds. */
+    private static int countSyns(long timeoutMillis) {
+        return Long.SIZE - Long.numberOfLeadingZeros(timeoutMillis / 1000 + 1);
+    }
+}
