@@ -68,7 +68,7 @@ final class BridgeFinder {
         }
         // If a gap is arriving, another server has found a source for this side.
         if (bridge != null && (bridge.isConnected() || now - replica.getLastBulkMillis() >= BRIDGE_MILLIS)) {
-            planner.requestConnection(bridge, isPresent(bridge) ? DialPriority.LAZY : DialPriority.REQUIRED);
+            planner.requestConnection(bridge, isPresent(bridge) ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
         }
         return Math.min(nextMillis, now + RENEWAL_MILLIS);
     }
@@ -115,11 +115,13 @@ final class BridgeFinder {
         }
         long outageMillis =
                 failed.stream().mapToLong(Peer::getUnreachableSinceMillis).max().orElseThrow();
+        // A gap fills the link, and one lost probe would make this server probe the whole site.
+        boolean linkHealed = present.stream().filter(planner::hasJustRecovered).count() > failed.size();
         List<Peer> reached = new ArrayList<>();
         for (Peer member : present) {
             if (wasReachedSince(member, outageMillis)) {
                 reached.add(member);
-            } else if (isCheapToProbe(member)) {
+            } else if (isCheapToProbe(member) && !linkHealed) {
                 planner.requestProbe(member, DialPriority.SEARCH);
             }
         }

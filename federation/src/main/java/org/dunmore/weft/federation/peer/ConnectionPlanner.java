@@ -107,6 +107,12 @@ public final class ConnectionPlanner {
         return peer.getLastFailedAttemptMillis() < uplink.getHealStartMillis() && uplink.isHealing(scheduler.getNow());
     }
 
+    /** Returns whether {@code peer} has recovered in a heal to which further lazy links still yield. */
+    public boolean hasJustRecovered(Peer peer) {
+        return peer.getRecoveredMillis() >= uplink.getHealStartMillis()
+                && scheduler.getNow() < policy.getYieldEndMillis(peer, DialPriority.LAZY);
+    }
+
     Dialer getDialer() {
         return dialer;
     }

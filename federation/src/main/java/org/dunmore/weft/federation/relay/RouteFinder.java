@@ -158,7 +158,8 @@ final class RouteFinder {
                 .filter(Peer::isUnreachable)
                 .forEach(candidate -> peers.getPlanner().requestProbe(candidate, DialPriority.REQUIRED));
         Optional<Peer> next = candidates.stream()
-                .filter(candidate -> !candidate.isUnreachable())
+                // The target's homes have probably returned too, and other candidates have no route to it.
+                .filter(candidate -> !candidate.isUnreachable() || peers.getPlanner().hasFailedBeforeHeal(candidate))
                 .limit(MAX_DIALED_COUNT)
                 .filter(candidate -> !candidate.isConnected())
                 .findFirst();
