@@ -83,7 +83,7 @@ final class DialPolicy {
                 && (!need.peer.isOverWan()
                         || need.peer.isSoleContact()
                         || now < need.gapLeaseEndMillis
-                        || !uplink.isSlowLinkFull(now));
+                        || !uplink.isSlowLinkFull(need.peer, now));
     }
 
     /** Returns the cost of a dial that lasts {@code timeoutMillis}, or null if it is outside the budget. */
@@ -95,9 +95,7 @@ final class DialPolicy {
         if (!priority.isUrgent()) {
             return getOptionalCost(need, now);
         }
-        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now)
-                ? createCost(Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, need.peer, now)
-                : null;
+        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now) ? getPacedCost(need.peer) : null;
     }
 
     /** Returns whether the peer's site is connected, or may have been lost again only because its link is full. */
@@ -141,6 +139,16 @@ final class DialPolicy {
                         peer.getAddresses().isEmpty() ? 0 : getSiteBytes(bytes, peer),
                         uplink.isSiteSaturated(peer, now));
         };
+    }
+
+    /** Few servers of a large site share a room with a small one, so the smaller site's size divides the rate. */
+    private Cost getPacedCost(Peer peer) {
+        int siteSize = (int) peers.stream()
+                .filter(peer::sharesSiteWith)
+                .limit(sites.getOwnSiteSize())
+                .count();
+        return new Cost(
+                Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, siteSize * UpkeepBudget.HANDSHAKE_BYTES, true);
     }
 
     private Cost getOptionalCost(DialNeed need, long now) {

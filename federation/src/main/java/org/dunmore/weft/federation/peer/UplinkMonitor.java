@@ -109,10 +109,10 @@ final class UplinkMonitor {
         return hasRateEvidence;
     }
 
-    /** Returns whether a heal has filled a link that may be so slow that the rooms' handshakes alone overload it. */
-    boolean isSlowLinkFull(long now) {
+    /** Returns whether a heal has filled the link to the site of {@code peer}, and handshakes alone may overload that link. */
+    boolean isSlowLinkFull(Peer peer, long now) {
         samplePeers(now);
-        return !hasRateEvidence && isHealing(now) && !saturatedSites.isEmpty();
+        return !hasRateEvidence && isHealing(now) && saturatedSites.containsKey(peer.getSite());
     }
 
     /** Returns whether the link to the site of {@code peer} may be full. Without evidence of a rate, any link may be. */
