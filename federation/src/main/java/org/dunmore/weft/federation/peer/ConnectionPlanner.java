@@ -107,10 +107,10 @@ public final class ConnectionPlanner {
         return peer.getLastFailedAttemptMillis() < uplink.getHealStartMillis() && uplink.isHealing(scheduler.getNow());
     }
 
-    /** Returns whether {@code peer} has recovered in a heal to which further lazy links still yield. */
+    /** Returns whether {@code peer} has recovered in a heal that has only just begun. */
     public boolean hasJustRecovered(Peer peer) {
         return peer.getRecoveredMillis() >= uplink.getHealStartMillis()
-                && scheduler.getNow() < policy.getYieldEndMillis(peer, DialPriority.LAZY);
+                && scheduler.getNow() - uplink.getHealStartMillis() < DialPolicy.GAP_YIELD_MILLIS;
     }
 
     Dialer getDialer() {

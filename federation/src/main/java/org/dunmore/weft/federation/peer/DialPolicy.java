@@ -4,10 +4,16 @@ import java.util.Collection;
 import java.util.function.LongSupplier;
 import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
 import org.dunmore.weft.federation.peer.UpkeepBudget.Share;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** The priority, interval and cost of a requested dial (docs/connections.md#priorities). It changes no state. */
 final class DialPolicy {
+    /** After the first recovery of a heal, the urgent dials have this long to connect and start their gaps. */
+    private static final long RECOVERY_YIELD_MILLIS = 3000;
+    /** If a large gap then arrives, further lazy links to other sites wait this long. */
+    static final long GAP_YIELD_MILLIS = 15_000;
+
     /** A server that stored an event within this time is not idle, so the limit on idle traffic does not apply. */
     private static final long ACTIVE_MILLIS = 60_000;
     /** The same for a {@link DialPriority#GAP}, whose faster retries cost more CPU time. */
@@ -69,9 +75,12 @@ final class DialPolicy {
 
     /** Returns until when a dial leaves the links and the CPU to the latest heal. */
     long getYieldEndMillis(Peer peer, DialPriority priority) {
-        boolean local = !peer.isShared() && !peer.isOverWan();
-        return uplink.getHealStartMillis()
-                + (local && !priority.isUrgent() ? DialPriority.FIRST_LAZY : priority).getHealYieldMillis();
+        if (priority.isUrgent()) {
+            return Scheduler.DISTANT_PAST;
+        }
+        boolean yieldsToGap =
+                priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan()) && uplink.hasStoredGapInHeal();
+        return uplink.getHealStartMillis() + (yieldsToGap ? GAP_YIELD_MILLIS : RECOVERY_YIELD_MILLIS);
     }
 
     /**

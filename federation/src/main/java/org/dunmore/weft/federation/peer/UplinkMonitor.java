@@ -77,6 +77,10 @@ final class UplinkMonitor {
         return firstRecoveryMillis;
     }
 
+    boolean hasStoredGapInHeal() {
+        return lastBulkMillis.getAsLong() >= firstRecoveryMillis;
+    }
+
     /**
      * Returns by how much the site's budget is divided. A link that has healed or is saturated may be very slow, so the
      * budget restarts low and doubles, as TCP's window does. A gap that arrives fast shows that the link is not slow.

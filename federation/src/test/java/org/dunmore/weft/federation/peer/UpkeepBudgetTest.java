@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dials of one planner in a site of 50 servers. Every other peer is 600 ms away and answers no dial. */
 class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
@@ -128,6 +132,64 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
                     peers.subList(2, 4).forEach(peer -> planner.requestConnection(peer, DialPriority.LAZY));
                 }))
                 .isEqualTo(peers.get(3).getAddresses());
+    }
+
+    @Test
+    void firstLazyLinkDoesNotBypassTheBudgetOfALinkThatMayBeSlow() {
+        assertThat(collectDials(60_000, () -> {
+                    lastBulkMillis = now;
+                    planner.requestConnection(peers.getFirst(), DialPriority.FIRST_LAZY);
+                }))
+                .isEmpty();
+    }
+
+    /** On 24 kbit/s, overlapping dials with their repeated SYNs stalled the gap that made them fail. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriesOfAContactDoNotOverlapOnceItsSiteWasReached(boolean siteLostAgain) {
+        peers.forEach(peer -> peer.recordFailure(now, now));
+        planner.recordConnected(peers.getFirst());
+        if (siteLostAgain) {
+            planner.recordFailure(peers.getFirst(), now);
+        }
+
+        List<String> addresses = collectDials(30_000, () -> {
+            lastBulkMillis = now;
+            planner.requestConnection(peers.get(1), DialPriority.GAP);
+        });
+
+        assertThat(addresses).hasSizeBetween(8, 12);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 10, 10", "1500, 2, 3"})
+    void roomsReconnectAtOnceUnlessTheHealFillsASlowLink(int roundTripMillis, int minCount, int maxCount) {
+        uplink.recordRecovery(now);
+
+        List<String> addresses = collectDials(19_000, () -> {
+            peers.getLast().recordRoundTrip(roundTripMillis, now);
+            peers.subList(0, 10).forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
+            planner.requestConnection(peers.get(10), DialPriority.GAP);
+        });
+
+        assertThat(Set.copyOf(addresses))
+                .containsAll(peers.get(10).getAddresses())
+                .hasSizeBetween(1 + minCount, 1 + maxCount);
+    }
+
+    @Test
+    void furtherLazyLinksWaitForAFastGapAndTheFirstDoesNot() {
+        uplink.recordRecovery(now);
+        uplink.recordPackBytes(2_000_000, now);
+        lastBulkMillis = now;
+        Runnable requests = () -> {
+            planner.requestConnection(peers.get(1), DialPriority.LAZY);
+            planner.requestConnection(peers.get(2), DialPriority.FIRST_LAZY);
+        };
+
+        assertThat(collectDials(14_000, requests))
+                .hasSameElementsAs(peers.get(2).getAddresses());
+        assertThat(collectDials(5000, requests)).containsAll(peers.get(1).getAddresses());
     }
 
     /** Runs {@code requests} each second for {@code durationMillis}, and returns the dialed addresses. */
