@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.federation.peer.Peer;
@@ -34,7 +36,7 @@ final class Demotions {
     void demoteInAllRooms(Peer parent, long now) {
         demoteInRoom(parent, now);
         if (!peers.isHealing()) {
-            replica.getLatestDemotions().put(parent, roomDemotions.get(parent));
+            replica.shareDemotion(parent, requireNonNull(roomDemotions.get(parent)));
         }
     }
 
@@ -44,7 +46,7 @@ final class Demotions {
 
     boolean isDemoted(Peer peer, long now) {
         Demotion inRoom = roomDemotions.get(peer);
-        Demotion latest = replica.getLatestDemotions().get(peer);
+        Demotion latest = replica.findSharedDemotion(peer);
         return peer.isOnProbation(now)
                 || now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
                 || (inRoom != null && inRoom.isActive(now))

@@ -28,6 +28,9 @@ final class HealCheck {
     /** The connections of lazy links outlast a shorter absence. Returns within this time belong to one heal. */
     private static final long MIN_ABSENCE_MILLIS = 5000;
 
+    /** A relay may deliver some events and withhold the rest, so a link that the budget has not paid for by then is urgent. */
+    private static final long MAX_WAIT_MILLIS = 25_000;
+
     private final RoomReplica replica;
     private final ConnectionPlanner planner;
     private final RoomTopology topology;
@@ -100,7 +103,9 @@ final class HealCheck {
         }
         // The side without the root dials first, and its connections usually serve the other side's checks too.
         int turn = !higherMembers.isEmpty() && hasReturned(higherMembers.getFirst()) ? 1 : 2;
-        return target == null ? Scheduler.NEVER : requestLink(target, turn, now);
+        return target == null
+                ? Scheduler.NEVER
+                : requestLink(target, turn + rejectedTargets.size() * rejectedTargets.size(), now);
     }
 
     private void recordReturns(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
@@ -170,13 +175,12 @@ final class HealCheck {
 
     private long requestLink(Peer peer, int turn, long now) {
         long turnMillis = startMillis + turn * peer.getPeriodMillis();
-        boolean urgent =
-                !peer.isConnected() && !metered && !peer.isMetered() && now >= turnMillis && !hasStoredReturnedEvent();
+        boolean urgent = !peer.isConnected()
+                && !metered
+                && !peer.isMetered()
+                && now >= turnMillis
+                && (now - startMillis >= MAX_WAIT_MILLIS || !hasStoredReturnedEvent());
         planner.requestConnection(peer, urgent ? DialPriority.REQUIRED : DialPriority.FIRST_LAZY);
-        if (peer.isUnreachable() && peer.getLastFailedAttemptMillis() < startMillis) {
-            // Among the optional retries of a large federation, a failure from before the heal would stand for minutes.
-            planner.requestProbe(peer, DialPriority.REQUIRED);
-        }
         return Math.min(now < turnMillis ? turnMillis : Scheduler.NEVER, now + ConnectionPlanner.LEASE_MILLIS / 2);
     }
 

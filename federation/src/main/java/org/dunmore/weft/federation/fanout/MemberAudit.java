@@ -91,7 +91,7 @@ public final class MemberAudit {
         Map<Peer, Integer> roomSizes = new LinkedHashMap<>();
         for (RoomReplica replica : replicator.getReplicas()) {
             List<Peer> members = replica.getMembers();
-            if (replica.isJoined() && (!smallRoomsOnly || members.size() < ParentSelector.LARGE_ROOM_SIZE)) {
+            if (replica.isJoined() && (!smallRoomsOnly || members.size() < RoomTopology.LARGE_ROOM_SIZE)) {
                 members.forEach(member -> roomSizes.merge(member, members.size(), Math::min));
             }
         }

@@ -25,12 +25,16 @@ public final class MemberRanking {
 
     public MemberRanking(RoomId roomId, Peer self, List<Peer> members) {
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
-                .thenComparingLong(peer -> HashCommon.murmurHash3(
-                        peer.getNameHash() ^ roomId.createEventId().getLeadingWord()))
+                .thenComparingLong(peer -> computeRankKey(roomId, peer.getNameHash()))
                 .thenComparing(Peer::getName);
         rankedMembers = members.stream().sorted(order).toList();
         rankedMembers.forEach(member -> indexes.put(member, indexes.size()));
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
+    }
+
+    /** Within a tier, the server with the lower key ranks higher. */
+    public static long computeRankKey(RoomId roomId, long nameHash) {
+        return HashCommon.murmurHash3(nameHash ^ roomId.createEventId().getLeadingWord());
     }
 
     /** Returns the other members, highest first. */

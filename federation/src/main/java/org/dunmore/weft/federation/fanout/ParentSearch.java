@@ -1,7 +1,9 @@
 package org.dunmore.weft.federation.fanout;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
@@ -117,7 +119,7 @@ final class ParentSearch {
                         && !demotions.isDemoted(peer, now))
                 .toList();
         for (Peer option : options) {
-            if (wasAliveAt(option, now)) {
+            if (wasAliveAt(option, Math.max(startMillis, now - ConnectionPlanner.LEASE_MILLIS / 2))) {
                 return option;
             }
             Connection connection = option.getConnection();
@@ -129,11 +131,12 @@ final class ParentSearch {
         List<Peer> likelyOptions = options.stream()
                 .filter(peer -> !peer.isShared() || !peer.getSite().equals(silentParent.getSite()))
                 .toList();
-        for (Peer option : likelyOptions) {
-            // Between sites, a subscription that does not wait for the pong saves a round trip.
-            if (option.isShared() && option.isConnected() && silentParent.isOverdue()) {
-                return option;
-            }
+        // Between sites, a subscription that does not wait for the pong saves a round trip. The nearest fails soonest.
+        Optional<Peer> nearest = likelyOptions.stream()
+                .filter(peer -> peer.isShared() && peer.isConnected())
+                .min(Comparator.comparingInt(topology::getRankInSite).thenComparingInt(Peer::getMinRoundTripMillis));
+        if (nearest.isPresent() && silentParent.isOverdue()) {
+            return nearest.get();
         }
         likelyOptions.stream()
                 .limit(MAX_FAILOVER_DIALS)
@@ -145,6 +148,6 @@ final class ParentSearch {
     private boolean awaitsTopOfSite(Peer peer, long now) {
         return selector.getParentPriority() == DialPriority.GAP
                 && topology.getRankInSite(peer) > 0
-                && now - peer.getRecoveredMillis() < peer.getPeriodMillis();
+                && now - peer.getReachableSinceMillis() < peer.getPeriodMillis();
     }
 }

@@ -21,8 +21,6 @@ final class ParentSelector {
     /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
     static final long SETTLE_MILLIS = 8000;
 
-    static final int LARGE_ROOM_SIZE = RoomTopology.LARGE_ROOM_SIZE;
-
     private final String serverName;
     private final PeerManager peers;
     private final RoomReplica replica;

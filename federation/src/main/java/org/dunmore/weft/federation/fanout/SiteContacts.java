@@ -49,10 +49,7 @@ final class SiteContacts {
         }
         boolean anyLinked = false;
         for (List<Peer> site : sites) {
-            // Once the site is reached, dials fail because the gap fills the link. GAP retries overlap, and their
-            // repeated SYNs take 12 kbit/s for each contact.
-            DialPriority priority =
-                    site.stream().anyMatch(Peer::isConnected) ? DialPriority.REQUIRED : DialPriority.GAP;
+
             // The first member of a site takes the first two of each other site, and the next ones take their equals.
             int endIndex = Math.min(site.size(), Math.max(2, siteRank + 1));
             for (Peer peer : site.subList(Math.min(siteRank, endIndex), endIndex)) {
@@ -64,7 +61,7 @@ final class SiteContacts {
                 contacts.put(peer, contact);
                 if (largeGapPending || GapSize.isLarge(room, contact.lengthWhenConnected)) {
                     contact.leaseEndMillis = now + LEASE_MILLIS;
-                    planner.requestConnection(peer, priority);
+                    planner.requestConnection(peer, DialPriority.GAP);
                 }
                 anyLinked |= now < contact.leaseEndMillis;
             }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.fanout;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class TreeDissemination implements Dissemination {
     private final RoomTopology topology;
     private final HealCheck healCheck;
     private final SiteContacts contacts;
+
+    /** For each other site, the last child that delivered events which the accepted one had not. */
+    private final List<Peer> provenChildren = new ArrayList<>();
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.replica = replica;
@@ -85,7 +89,7 @@ public final class TreeDissemination implements Dissemination {
 
     /**
      * A hostile member asks every server to follow it. So only the top members of a site follow a server of another
-     * site, and only one from each.
+     * site, and only one from each, besides one that has won a trial.
      */
     @Override
     public boolean acceptsChild(LinkState link) {
@@ -95,6 +99,9 @@ public final class TreeDissemination implements Dissemination {
             return false;
         }
         if (!child.isShared()) {
+            return true;
+        }
+        if (provenChildren.contains(child)) {
             return true;
         }
         if (!topology.mayLinkToOtherSites()) {
@@ -146,6 +153,12 @@ public final class TreeDissemination implements Dissemination {
     public void recordLateTree(Peer winner) {
         if (selector.getLinkMode(winner) == LinkMode.LAZY || winner.equals(healCheck.getTarget())) {
             selector.replaceLateParent(winner, scheduler.getNow());
+        }
+        if (winner.isShared()
+                && topology.mayLinkToOtherSites()
+                && !topology.getRanking().ranksAboveSelf(winner)) {
+            provenChildren.removeIf(child -> child.getSite().equals(winner.getSite()));
+            provenChildren.add(winner);
         }
     }
 

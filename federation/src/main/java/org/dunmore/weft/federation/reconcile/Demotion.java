@@ -1,7 +1,6 @@
 package org.dunmore.weft.federation.reconcile;
 
 import org.dunmore.weft.federation.admission.Backoff;
-import org.dunmore.weft.federation.peer.Peer;
 
 /** The time for which a room does not rely on a former parent, because another neighbor has overtaken it. */
 public final class Demotion {
@@ -13,6 +12,7 @@ public final class Demotion {
     private final Backoff backoff = new Backoff(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
     private int offenseCount;
     private long startMillis;
+    private long allRoomsStartMillis;
     private long deliveredEventCount;
 
     public Demotion(LinkState link) {
@@ -24,6 +24,7 @@ public final class Demotion {
         backoff.recordFailure(now);
         offenseCount++;
         startMillis = now;
+        allRoomsStartMillis = now + link.getPeer().getPeriodMillis();
         deliveredEventCount = link.getPeer().getDeliveredEventCount();
     }
 
@@ -35,11 +36,14 @@ public final class Demotion {
         return !excused && (now < backoff.getEndMillis() || !link.hasAnnouncedSince(startMillis));
     }
 
+    long getAllRoomsStartMillis() {
+        return allRoomsStartMillis;
+    }
+
     /** An honest relay below a hostile one is overtaken too, but it keeps delivering other events. */
     public boolean appliesToAllRooms(long now) {
-        Peer peer = link.getPeer();
-        return peer.getDeliveredEventCount() == deliveredEventCount
-                && now - startMillis > peer.getPeriodMillis()
+        return link.getPeer().getDeliveredEventCount() == deliveredEventCount
+                && now >= allRoomsStartMillis
                 && isActive(now);
     }
 }

@@ -26,6 +26,8 @@ final class LinkAdvertiser {
     private static final int CONGESTED_ANNOUNCE_FACTOR = 8;
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
+    private static final int BUSY_GROWTH_COUNT = 12;
+    private static final long MIN_LAZY_INTERVAL_MILLIS = 1000;
     private static final long MAX_LAZY_INTERVAL_MILLIS = 5000;
     private static final long SLOW_INTERVAL_MILLIS = 20_000;
 
@@ -140,9 +142,12 @@ final class LinkAdvertiser {
     private long getAnnounceIntervalMillis() {
         if (isLazy() && !peer.isMetered() && !local.context().settings().metered()) {
             // Only the end that asked for the link can replace its parent, so the other needs fewer announcements.
-            return peer.isOverWan() && link.getPeerMode() == LinkMode.NONE
-                    ? 2 * MAX_LAZY_INTERVAL_MILLIS
-                    : Math.min(2 * peer.getPeriodMillis(), MAX_LAZY_INTERVAL_MILLIS);
+            if (peer.isOverWan() && link.getPeerMode() == LinkMode.NONE && !link.isEager()) {
+                return 2 * MAX_LAZY_INTERVAL_MILLIS;
+            }
+            boolean busy = local.room().getLength() - announcedLength >= BUSY_GROWTH_COUNT;
+            return Math.clamp(
+                    (busy ? 1 : 2) * peer.getPeriodMillis(), MIN_LAZY_INTERVAL_MILLIS, MAX_LAZY_INTERVAL_MILLIS);
         }
         if (link.getMode() != LinkMode.NONE) {
             return SLOW_INTERVAL_MILLIS;

@@ -177,6 +177,11 @@ public final class Replicator {
         }
 
         @Override
+        public void notifyPeerChanged(Peer peer) {
+            handlePeerChanged(peer);
+        }
+
+        @Override
         public boolean discardIfUnused(RoomReplica emptyReplica) {
             if (fetchDeadlines.getOrDefault(emptyReplica.getRoom().getId(), 0L)
                             > context.scheduler().getNow()

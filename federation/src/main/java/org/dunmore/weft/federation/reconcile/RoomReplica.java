@@ -19,6 +19,7 @@ import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one room in step with the other servers that are in it. */
 public final class RoomReplica {
@@ -32,6 +33,9 @@ public final class RoomReplica {
         boolean mayAuthor(Room room);
 
         void notifyJoinChanged(RoomReplica replica);
+
+        /** Updates every room that has {@code peer} as a member. */
+        void notifyPeerChanged(Peer peer);
 
         /** Removes {@code emptyReplica} unless a fetch may still fill it, and returns whether it is removed. */
         boolean discardIfUnused(RoomReplica emptyReplica);
@@ -79,7 +83,7 @@ public final class RoomReplica {
         timer = new UpdateTimer(scheduler, this::updateLinks);
         importer = new RoomImporter(local, refreshBudget, () -> owner.mayAuthor(room));
         inboundStreams = new InboundStreams(local, timer, importer, fetchScheduler, peers.getSites(), shared);
-        outboundStreams = new OutboundStreams(local, timer, fetchScheduler, shared.loadBudgets.packCompactor);
+        outboundStreams = new OutboundStreams(local, timer, fetchScheduler, shared.packCompactor);
         dissemination = owner.createDissemination(this);
         fetcher = new RoomFetcher(fetchScheduler, dissemination, local, inboundStreams, links);
         refreshRights();
@@ -122,9 +126,15 @@ public final class RoomReplica {
                 : link.getState().getBudget().getSuspendedUntil();
     }
 
-    /** Returns each peer's latest demotion in any room. The rooms of this server share the map. */
-    public Map<Peer, Demotion> getLatestDemotions() {
-        return shared.latestDemotions;
+    /** Returns the latest demotion of {@code peer} that any room has shared. */
+    public @Nullable Demotion findSharedDemotion(Peer peer) {
+        return shared.latestDemotions.get(peer);
+    }
+
+    /** Shares {@code demotion} with the other rooms, and wakes them once it can apply to them. */
+    public void shareDemotion(Peer peer, Demotion demotion) {
+        shared.latestDemotions.put(peer, demotion);
+        scheduler.scheduleAction(demotion.getAllRoomsStartMillis(), () -> owner.notifyPeerChanged(peer));
     }
 
     public Dissemination getDissemination() {

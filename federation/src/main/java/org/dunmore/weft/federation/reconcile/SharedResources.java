@@ -16,7 +16,7 @@ final class SharedResources {
 
     final TrialBudget trialBudget = new TrialBudget();
     final StreamTable streams;
-    final LoadBudgets loadBudgets = new LoadBudgets();
+    final PackCompactor packCompactor = new PackCompactor();
     final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
     final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
 

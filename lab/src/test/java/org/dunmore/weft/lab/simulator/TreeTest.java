@@ -1,0 +1,170 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One test for each rule of a room's tree. Times are simulated. */
+class TreeTest {
+    private static final long FAST_BITS_PER_SECOND = 10_000_000;
+
+    @Test
+    void siteTakesAnotherSiteOfItsSideWithoutWaitingForAPong() {
+        TreeFixture fixture = createTriangle(FAST_BITS_PER_SECOND);
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 0);
+
+        fixture.cutSites("a", "bc");
+
+        assertThat(fixture.exchangeMessages(roomId, 1, 2)).isLessThan(2100);
+    }
+
+    @Test
+    void busyRoomLeavesALinkThatItsLiveTrafficFills() {
+        TreeFixture fixture = createTriangle(200_000);
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 0);
+
+        for (int count = 0; count < 400; count++) {
+            var _ = fixture.simulation.getUser(2).sendMessages(roomId, 1, 2000);
+            fixture.simulation.runFor(50);
+        }
+
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
+    }
+
+    /** The hostile server is the top of the side with the root, or of the other. Sites of 24 have little budget a server. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Aab", "aBb"})
+    void smallRoomHealsAroundAHostileEdge(String memberSites) {
+        TreeFixture fixture = createPair(memberSites + "ab".repeat(22));
+        int hostileIndex = memberSites.startsWith("A") ? 0 : 1;
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        RoomId attackedRoomId = fixture.createRankedRoom(hostileIndex);
+        fixture.cutSites("a", "b");
+        fixture.sendMessages(roomId, 1 - hostileIndex, 2);
+        fixture.simulation.runFor(90_000);
+        fixture.startAttack(attackedRoomId);
+
+        fixture.network.healNetwork();
+
+        assertThat(fixture.simulation.awaitConvergence(roomId, fixture.simulation.selectServers(1 - hostileIndex, 2)))
+                .isLessThan(9000);
+    }
+
+    @Test
+    void withholdingTopOfASiteIsBypassedInBothDirectionsUntilItAnnounces() {
+        TreeFixture fixture = createPair("aBb");
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        fixture.startAttack(roomId);
+        fixture.exchangeMessages(roomId, 0, 2);
+
+        for (int count = 0; count < 60; count++) {
+            fixture.simulation.runFor(2000);
+            assertThat(fixture.exchangeMessages(roomId, 0, 2)).isLessThan(1000);
+        }
+    }
+
+    @Test
+    void relayThatWithholdsOneRoomLosesItsPositionInTheOthers() {
+        TreeFixture fixture = createPair("Aab");
+        RoomId busyRoomId = fixture.createRankedRoom(0, 1, 2);
+        RoomId silentRoomId = fixture.createRankedRoom(0, 1, 2);
+        assertThat(fixture.getParents(silentRoomId)).containsEntry(2, 0);
+        fixture.startAttack(busyRoomId);
+
+        fixture.exchangeMessages(busyRoomId, 1, 2);
+        fixture.simulation.runFor(5000);
+
+        assertThat(fixture.exchangeMessages(silentRoomId, 1, 2)).isLessThan(1000);
+    }
+
+    @Test
+    void parentThatKeepsPausingRegainsItsPositionLaterEachTime() {
+        TreeFixture fixture = createPair("abb");
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        int formerChangeCount = fixture.getParentChangeCount();
+
+        for (int count = 0; count < 480; count++) {
+            fixture.simulation.getServer(1).getProcess().setPaused(count % 24 < 9);
+            fixture.sendMessages(roomId, 2);
+            fixture.simulation.runFor(250);
+        }
+
+        assertThat(fixture.getParentChangeCount() - formerChangeCount).isBetween(2, 14);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ab", "aa"})
+    void noRelayHasMoreThanFourChildrenOnEitherSideOfASplit(String siteLabels) {
+        TreeFixture fixture = new TreeFixture(siteLabels.repeat(20)).startServers();
+        List<SimulatedServer> servers = fixture.simulation.getServers();
+        RoomId roomId = fixture.simulation.createRoom(servers);
+
+        new Fixture(fixture.simulation, roomId)
+                .splitNetwork(IntStream.range(0, 20).map(index -> 2 * index).toArray());
+        fixture.simulation.runFor(60_000);
+
+        Map<Integer, Long> childCounts = fixture.getParents(roomId).entrySet().stream()
+                .filter(edge -> edge.getKey() % 2 == edge.getValue() % 2)
+                .collect(groupingBy(Map.Entry::getValue, counting()));
+        assertThat(Collections.max(childCounts.values())).isEqualTo(4);
+    }
+
+    @Test
+    void membersThatAreOnlyConnectedTakeTurnsToAnnounceAnActiveRoom() {
+        TreeFixture fixture = createPair("ab".repeat(12));
+        RoomId roomId = fixture.simulation.createRoom(fixture.simulation.getServers());
+        for (SimulatedServer first : fixture.selectSites("a")) {
+            fixture.selectSites("b").forEach(second -> fixture.simulation.createRoom(List.of(first, second)));
+        }
+        fixture.simulation.runFor(60_000);
+        List<Message.Announce> announcements = fixture.recordRemoteAnnouncements();
+
+        for (int count = 0; count < 60; count++) {
+            fixture.sendMessages(roomId, 0, 1);
+            fixture.simulation.runFor(1000);
+        }
+
+        assertThat(announcements).hasSizeBetween(100, 300);
+    }
+
+    @Test
+    void lazyNeighborDoesNotEchoAnAnnouncement() {
+        TreeFixture fixture = createPair("aab");
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        List<Message.Announce> announcements = fixture.recordRemoteAnnouncements();
+
+        for (int count = 0; count < 20; count++) {
+            fixture.sendMessages(roomId, 2);
+            fixture.simulation.runFor(30_010);
+        }
+
+        assertThat(announcements).hasSizeBetween(40, 70);
+    }
+
+    private static TreeFixture createPair(String siteLabels) {
+        return new TreeFixture(siteLabels)
+                .addLink("ab", FAST_BITS_PER_SECOND, 600)
+                .startServers();
+    }
+
+    /** Site a is near the other two, and its link to c has {@code bitsPerSecond}. */
+    private static TreeFixture createTriangle(long bitsPerSecond) {
+        return new TreeFixture("abc")
+                .addLink("ab", FAST_BITS_PER_SECOND, 40)
+                .addLink("ac", bitsPerSecond, 40)
+                .addLink("bc", FAST_BITS_PER_SECOND, 600)
+                .startServers();
+    }
+}
