@@ -16,8 +16,9 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the one edge on which a room's tree crosses a healed cut. The first two members of each side each keep a lazy
- * link to a member that has returned. That link is urgent only if no event of the returned members has arrived.
+ * Checks the one edge on which a room's tree crosses a healed cut, with lazy links from the first two members of a side
+ * to members that have returned. They are urgent on a side that wrote during the split and has received nothing since.
+ * A silent side needs none that are, because the other side knows whether it wrote.
  */
 final class HealCheck {
     private static final int CHECKERS_PER_SIDE = 2;
@@ -28,13 +29,16 @@ final class HealCheck {
     /** The connections of lazy links outlast a shorter absence. Returns within this time belong to one heal. */
     private static final long MIN_ABSENCE_MILLIS = 5000;
 
-    /** A relay may deliver some events and withhold the rest, so a link that the budget has not paid for by then is urgent. */
-    private static final long MAX_WAIT_MILLIS = 25_000;
+    /** An event that was stored this long before an absence began may not have crossed the cut. */
+    private static final long DETECTION_MILLIS = 15_000;
+
+    private record LogSample(int length, long lastAppendMillis, long timeMillis) {}
 
     private final RoomReplica replica;
     private final ConnectionPlanner planner;
     private final RoomTopology topology;
     private final Demotions demotions;
+    private final ParentSelector selector;
     private final boolean metered;
     private final Set<String> returnedNames = new HashSet<>();
 
@@ -44,24 +48,26 @@ final class HealCheck {
     private Map<Peer, PresenceMap.Absence> absences = Map.of();
     private long startMillis = Scheduler.DISTANT_PAST;
     private int lengthBeforeHeal;
+    private boolean wroteDuringSplit;
     private @Nullable Peer target;
     private long targetSinceMillis;
 
     // Events can arrive before the report that their origin has returned, so the heal starts at an earlier length.
-    private int olderLength;
-    private int newerLength;
-    private long lengthSampleMillis = Scheduler.DISTANT_PAST;
+    private LogSample olderSample = new LogSample(0, Scheduler.DISTANT_PAST, Scheduler.DISTANT_PAST);
+    private LogSample newerSample = olderSample;
 
     HealCheck(
             RoomReplica replica,
             ConnectionPlanner planner,
             RoomTopology topology,
             Demotions demotions,
+            ParentSelector selector,
             boolean metered) {
         this.replica = replica;
         this.planner = planner;
         this.topology = topology;
         this.demotions = demotions;
+        this.selector = selector;
         this.metered = metered;
     }
 
@@ -101,11 +107,18 @@ final class HealCheck {
         if (target == null || !target.isConnected() || !isEligible(target, now)) {
             selectTarget(now);
         }
-        // The side without the root dials first, and its connections usually serve the other side's checks too.
-        int turn = !higherMembers.isEmpty() && hasReturned(higherMembers.getFirst()) ? 1 : 2;
-        return target == null
-                ? Scheduler.NEVER
-                : requestLink(target, turn + rejectedTargets.size() * rejectedTargets.size(), now);
+        if (target == null) {
+            return Scheduler.NEVER;
+        }
+        long urgentMillis =
+                startMillis + (1L + (long) rejectedTargets.size() * rejectedTargets.size()) * target.getPeriodMillis();
+        if (now >= urgentMillis && isUrgent(target)) {
+            planner.requestConnection(target, DialPriority.REQUIRED);
+        } else if (!higherMembers.isEmpty() && hasReturned(higherMembers.getFirst())) {
+            // A relay may deliver some events and withhold the rest. The side without the root checks that.
+            planner.requestConnection(target, DialPriority.FIRST_LAZY);
+        }
+        return Math.min(now < urgentMillis ? urgentMillis : Scheduler.NEVER, now + ConnectionPlanner.LEASE_MILLIS / 2);
     }
 
     private void recordReturns(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {
@@ -113,21 +126,22 @@ final class HealCheck {
             absences.forEach((member, absence) -> {
                 if (!currentAbsences.containsKey(member) && now - absence.sinceMillis() >= MIN_ABSENCE_MILLIS) {
                     recordReturn(member, now);
+                    wroteDuringSplit |= newerSample.lastAppendMillis > absence.sinceMillis() - DETECTION_MILLIS;
                 }
             });
         }
         absences = currentAbsences;
-        if (now - lengthSampleMillis >= MIN_ABSENCE_MILLIS / 3) {
-            lengthSampleMillis = now;
-            olderLength = newerLength;
-            newerLength = replica.getRoom().getLength();
+        if (now - newerSample.timeMillis >= MIN_ABSENCE_MILLIS / 3) {
+            olderSample = newerSample;
+            newerSample = new LogSample(replica.getRoom().getLength(), replica.getLastAppendMillis(), now);
         }
     }
 
     private void recordReturn(Peer member, long now) {
         if (now - startMillis > MIN_ABSENCE_MILLIS) {
             startMillis = now;
-            lengthBeforeHeal = olderLength;
+            lengthBeforeHeal = olderSample.length;
+            wroteDuringSplit = false;
             returnedNames.clear();
             rejectedTargets.clear();
             target = null;
@@ -160,12 +174,13 @@ final class HealCheck {
         return member.isConnected() ? replica.getLink(member).getState().getMode() : LinkMode.NONE;
     }
 
-    /** Prefers an existing lazy link, then an existing connection, and then the highest rank. */
+    /** Prefers an existing lazy link, then an existing connection, then a neighbor, and then the highest rank. */
     private void selectTarget(long now) {
         Peer selected = topology.getRanking().getRankedMembers().stream()
                 .filter(member -> isEligible(member, now))
                 .min(Comparator.comparing((Peer member) -> getLinkMode(member) != LinkMode.LAZY)
-                        .thenComparing(member -> !member.isConnected()))
+                        .thenComparing(member -> !member.isConnected())
+                        .thenComparing(member -> selector.getLinkMode(member) == LinkMode.NONE))
                 .orElse(null);
         if (!Objects.equals(selected, target)) {
             target = selected;
@@ -173,15 +188,8 @@ final class HealCheck {
         }
     }
 
-    private long requestLink(Peer peer, int turn, long now) {
-        long turnMillis = startMillis + turn * peer.getPeriodMillis();
-        boolean urgent = !peer.isConnected()
-                && !metered
-                && !peer.isMetered()
-                && now >= turnMillis
-                && (now - startMillis >= MAX_WAIT_MILLIS || !hasStoredReturnedEvent());
-        planner.requestConnection(peer, urgent ? DialPriority.REQUIRED : DialPriority.FIRST_LAZY);
-        return Math.min(now < turnMillis ? turnMillis : Scheduler.NEVER, now + ConnectionPlanner.LEASE_MILLIS / 2);
+    private boolean isUrgent(Peer peer) {
+        return wroteDuringSplit && !peer.isConnected() && !metered && !peer.isMetered() && !hasStoredReturnedEvent();
     }
 
     /** A tree neighbor's own events do not show that it relays those of others. */

@@ -36,7 +36,6 @@ final class ParentSelector {
     private @Nullable Peer lastSilentParent;
     private @Nullable Peer parent;
     private long parentSinceMillis;
-    private long lastOrphanedMillis;
 
     ParentSelector(
             String serverName, PeerManager peers, RoomReplica replica, RoomTopology topology, Demotions demotions) {
@@ -55,7 +54,7 @@ final class ParentSelector {
         if (parent != null && !isUsable(parent)) {
             parent = null;
         }
-        lastOrphanedMillis = parent == null ? now : lastOrphanedMillis;
+
         boolean silent = isParentSilent(now);
         selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent()), now);
         Peer successor = parent == null
@@ -175,8 +174,8 @@ final class ParentSelector {
         if (!preferred.isShared()) {
             return demotions.wasDemoted(preferred) ? idle && current.isShared() : idle || current.isShared();
         }
-        boolean justChosen = now - lastOrphanedMillis < current.getRoundTripMillis();
-        return (idle || justChosen)
+
+        return idle
                 && (selector.getPathCost(preferred) < selector.getPathCost(current)
                         || topology.getRankInSite(preferred) < topology.getRankInSite(current));
     }

@@ -50,7 +50,7 @@ public final class TreeDissemination implements Dissemination {
         selector = new ParentSelector(self.getName(), peers, replica, topology, demotions);
         presence = new PresenceMap(context.scheduler(), replica, self);
         bridgeFinder = new BridgeFinder(context.scheduler(), planner, replica, presence);
-        healCheck = new HealCheck(replica, planner, topology, demotions, metered);
+        healCheck = new HealCheck(replica, planner, topology, demotions, selector, metered);
         contacts = new SiteContacts(planner);
     }
 

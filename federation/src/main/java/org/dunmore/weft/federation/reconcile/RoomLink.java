@@ -40,6 +40,7 @@ public final class RoomLink {
     private final LinkAdvertiser advertiser;
     private final Subscription subscription;
     private final RequestLimit requests = new RequestLimit();
+    private final SilenceProbe silenceProbe = new SilenceProbe();
 
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
 
@@ -126,6 +127,9 @@ public final class RoomLink {
         sender.removalNotice.examineTips(connection);
         sender.wakeOutbound();
         long nextMillis = Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));
+        if (state.getOwnMode() == LinkMode.EAGER) {
+            nextMillis = Math.min(nextMillis, silenceProbe.updateProbe(connection, now));
+        }
         return Math.min(nextMillis, sender.getDelayedStartMillis(now));
     }
 

@@ -141,6 +141,10 @@ public final class RoomReplica {
         return dissemination;
     }
 
+    public long getLastAppendMillis() {
+        return timer.getLastAppendMillis();
+    }
+
     /** Returns when part of a large gap last arrived. */
     public long getLastBulkMillis() {
         return fetchScheduler.getLastGapPackMillis();

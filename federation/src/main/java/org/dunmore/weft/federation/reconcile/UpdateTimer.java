@@ -64,6 +64,10 @@ final class UpdateTimer {
         return true;
     }
 
+    long getLastAppendMillis() {
+        return lastAppendMillis;
+    }
+
     long getDisseminationDueMillis() {
         return disseminationDueMillis;
     }
