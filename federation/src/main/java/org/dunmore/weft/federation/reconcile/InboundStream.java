@@ -7,7 +7,6 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.federation.admission.RateMeter;
-import org.dunmore.weft.federation.fetch.DuplicateMeter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -79,10 +78,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     final Connection connection;
     final long openedMillis;
 
-    /** The length of the log when the subscription's heads were taken. */
-    final int openedLength;
-
-    final DuplicateMeter duplicates;
+    final StreamJudge judge;
 
     private final LocalRoom local;
     private final UpdateTimer timer;
@@ -128,11 +124,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         this.listener = listener;
         this.resumedPrefix = resumedPrefix;
         openedMillis = local.getNow();
-        openedLength = local.room().getLength();
+
         lastChunkMillis = openedMillis;
         byteRate = new RateMeter(openedMillis);
-        duplicates =
-                new DuplicateMeter(openedLength, openedMillis + link.getPeer().getRoundTripMillis());
+        judge = new StreamJudge(local, link);
     }
 
     /** Returns how many bytes the source may send ahead of the import. */

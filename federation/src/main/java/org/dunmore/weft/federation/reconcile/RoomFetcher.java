@@ -116,7 +116,7 @@ final class RoomFetcher implements Subscription.Listener {
                     && other.isOnTrial()
                     && other.getReason() == FetchReason.STALLED_SOURCE
                     && other.hasProgressed(now)
-                    && stream.getBytesPerSecond() <= getRivalRate(stream.link.getPeer(), now)) {
+                    && stream.getBytesPerSecond() <= getRivalRate(stream, now)) {
                 subscription.yieldStream();
             }
         }
@@ -158,16 +158,19 @@ final class RoomFetcher implements Subscription.Listener {
         return flooded;
     }
 
-    /** Streams on a full link get equal shares, so a second one there must be clearly faster. */
     @Override
-    public long getRivalRate(Peer peer, long now) {
+    public long getRivalRate(InboundStream stream, long now) {
+        Peer peer = stream.link.getPeer();
         long rate = getLink(peer).getSubscription().source.getRivalGoodput(now) * scheduler.getEventBytes();
-        for (InboundStream stream : streams.listStreams()) {
-            Peer rival = stream.link.getPeer();
-            if (rival.getSite().equals(peer.getSite())
-                    && getLink(rival).getSubscription().isAhead()
-                    && scheduler.hasRecentGapPack(now)) {
-                rate = Math.max(rate, 3 * stream.getBytesPerSecond() / 2);
+        for (InboundStream rival : scheduler.hasRecentGapPack(now) ? streams.listStreams() : List.<InboundStream>of()) {
+            if (!getLink(rival.link.getPeer()).getSubscription().isAhead()) {
+                continue;
+            }
+            if (rival.link.getPeer().getSite().equals(peer.getSite())) {
+                // Streams on a full link get equal shares, so a second one there must be clearly faster.
+                rate = Math.max(rate, 3 * rival.getBytesPerSecond() / 2);
+            } else if (stream.judge.getStanding() == StreamJudge.Standing.BEHIND) {
+                rate = Math.max(rate, rival.getBytesPerSecond());
             }
         }
         return rate;

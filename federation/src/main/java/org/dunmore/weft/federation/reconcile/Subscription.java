@@ -1,11 +1,11 @@
 package org.dunmore.weft.federation.reconcile;
 
-import it.unimi.dsi.fastutil.ints.IntList;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.RoomId;
@@ -16,7 +16,6 @@ import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.FetchSource;
-import org.dunmore.weft.federation.fetch.RateComparison;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -36,13 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Subscription implements InboundStream.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
-    // The share of duplicates at which a stream loses. If two streams take turns to be first, the one outside the tree
-    // does.
-    private static final double MAX_FETCH_DUPLICATE_SHARE = 1 / 3.0;
-    private static final double MAX_TREE_DUPLICATE_SHARE = 2 / 3.0;
-
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
-    private static final int REPLAY_SAMPLE_COUNT = 8;
 
     /** Takes the outcomes of one subscription that concern the room's other subscriptions. */
     interface Listener {
@@ -54,8 +47,8 @@ public final class Subscription implements InboundStream.Listener {
         /** Returns whether the forks of {@code peer} have flooded the room, and if so keeps it on probation. */
         boolean checkForkFlood(Peer peer, long now);
 
-        /** Returns the bytes a second that a stream from {@code peer} must reach to be of use. */
-        long getRivalRate(Peer peer, long now);
+        /** Returns the bytes a second that {@code stream} must reach to be of use. */
+        long getRivalRate(InboundStream stream, long now);
     }
 
     final FetchSource source;
@@ -77,10 +70,6 @@ public final class Subscription implements InboundStream.Listener {
     /** Whether the tree's stream stays closed, because another source is ahead of it in the present gap. */
     private boolean overtaken;
 
-    /** Whether the last pack of several chunks came before those of other sources. */
-    private boolean ahead;
-
-    private RateComparison rateComparison = new RateComparison();
     private boolean needsHeads;
     private boolean awaitsHeads;
     private Set<ServerKey> suspectedForkOrigins = Set.of();
@@ -114,7 +103,7 @@ public final class Subscription implements InboundStream.Listener {
     }
 
     boolean isAhead() {
-        return ahead && reportsGap();
+        return inbound != null && inbound.judge.getStanding() == StreamJudge.Standing.AHEAD && inbound.reportsGap();
     }
 
     boolean isOvertaken() {
@@ -193,23 +182,20 @@ public final class Subscription implements InboundStream.Listener {
         if (!peer.isShared() || joinCallback != null || chunk.packLength() <= PackChunk.MAX_BYTES) {
             return true;
         }
-        if (!link.isTreeEdge() && !ahead && !source.admitsPack(chunk.packLength())) {
+        InboundStream stream = requireNonNull(inbound);
+        if (!link.isTreeEdge()
+                && stream.judge.getStanding() != StreamJudge.Standing.AHEAD
+                && !source.admitsPack(chunk.packLength())) {
             restartStream();
             return false;
         }
         long now = local.getNow();
         source.recordChunk(now);
-        long rivalRate = ahead ? 0 : listener.getRivalRate(peer, now);
-        if (rateComparison.recordChunk(chunk.bytes().length, rivalRate, getWindowMillis(), now)) {
+        if (stream.judge.judgeChunk(chunk.bytes().length, listener.getRivalRate(stream, now))) {
             yieldStream();
             return false;
         }
         return true;
-    }
-
-    /** Returns the time over which the stream is compared with other sources. */
-    private long getWindowMillis() {
-        return peer.isShared() ? UpdateTimer.BUSY_INTERVAL_MILLIS + 2L * peer.getMinRoundTripMillis() : 0;
     }
 
     /** Closes the stream for as long as another source delivers the present gap. */
@@ -278,11 +264,9 @@ public final class Subscription implements InboundStream.Listener {
 
     @Override
     public void recordImport(int eventCount, int byteCount, PackImport packImport) {
+        boolean useful = StreamJudge.isUseful(eventCount, packImport);
         Connection connection = link.getConnection();
-        if (connection != null
-                && peer.isShared()
-                && byteCount >= PackSizes.MIN_GAP_PACK_BYTES
-                && 2 * packImport.getNewCount() < eventCount) {
+        if (connection != null && peer.isShared() && byteCount >= PackSizes.MIN_GAP_PACK_BYTES && !useful) {
             advertiser.reportDuplicates(connection, local.getNow());
         }
         InboundStream stream = inbound;
@@ -293,10 +277,9 @@ public final class Subscription implements InboundStream.Listener {
         int newCount = packImport.getNewCount();
         peer.recordDeliveredEvents(newCount);
         unproductiveCount = newCount > 0 ? 0 : unproductiveCount;
-        boolean useful = 2 * newCount >= eventCount;
+
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful);
-        ahead = byteCount > PackChunk.MAX_BYTES ? useful : ahead;
         if (useful && gapPack) {
             listener.handleGapPack(peer, byteCount / eventCount, now);
         }
@@ -304,43 +287,23 @@ public final class Subscription implements InboundStream.Listener {
             listener.handleWonTrial(peer);
         }
 
-        // Before CAUGHT_UP, duplicates that the heads did not show, as of old forks, would come again after a restart.
-        boolean avoidable = stream.isCaughtUp()
-                || packImport.getDuplicatePositions().intStream().anyMatch(position -> position >= stream.openedLength);
-        if (isReplay(stream, packImport)
+        if (suspectedForkOrigins.isEmpty()
+                && stream.judge.isReplay(packImport)
                 && budget.recordReplay((long) byteCount * streams.countServersOnLinkTo(peer), now)) {
             recordProvenFault("replayed events that the subscription had excluded");
             return;
         }
-        // A tree edge is not closed for live duplicates: the faster source may be hostile, and stop at any time.
-        boolean counted = avoidable && (gapPack || !link.isTreeEdge());
-        stream.duplicates.recordPack(byteCount, eventCount, counted ? eventCount - newCount : 0);
-        double maxShare = link.isTreeEdge() ? MAX_TREE_DUPLICATE_SHARE : MAX_FETCH_DUPLICATE_SHARE;
-
-        // While new packs wait for the CPU, no further stream can shorten the gap.
-        long windowMillis = !useful && source.isActive() && streams.hasQueuedPacks() ? 0 : getWindowMillis();
-        if (stream.duplicates.hasLost(maxShare, windowMillis, local.room().getLength(), now)) {
+        if (stream.judge.judgePack(
+                eventCount,
+                byteCount,
+                packImport,
+                stream.isCaughtUp(),
+                source.isActive() && streams.hasQueuedPacks())) {
             if (source.isActive() && source.getLossCount() == 0 && !link.isOnProbation() && !peer.isOverWan()) {
                 streams.getTrialBudget().recordNeedlessTrial(now);
             }
             yieldStream();
         }
-    }
-
-    /** Returns whether a pack has only events that the heads excluded. A fork explains that for one origin. */
-    private boolean isReplay(InboundStream stream, PackImport packImport) {
-        IntList positions = packImport.getDuplicatePositions();
-        Room room = local.room();
-        return packImport.getNewCount() == 0
-                && suspectedForkOrigins.isEmpty()
-                && positions.intStream().allMatch(position -> position < stream.openedLength)
-                && IntStream.range(0, REPLAY_SAMPLE_COUNT)
-                                .map(index -> positions.getInt(index * positions.size() / REPLAY_SAMPLE_COUNT))
-                                .mapToObj(position -> room.getOrigin(room.getEvent(position)))
-                                .filter(origin -> origin.getBranches().size() == 1)
-                                .distinct()
-                                .count()
-                        > 1;
     }
 
     @Override
@@ -445,8 +408,7 @@ public final class Subscription implements InboundStream.Listener {
 
     private void openInbound(Connection current) {
         LOG.debug("{}: subscribing to {} at {}: {}", local.getServerName(), roomId, peer.getName(), getReason());
-        ahead = false;
-        rateComparison = new RateComparison();
+
         byte[] prefix = streams.takePartialPack();
         inbound = streams.openStream(link, this, current, prefix);
 
