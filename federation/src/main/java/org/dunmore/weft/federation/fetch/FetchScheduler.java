@@ -195,7 +195,7 @@ public final class FetchScheduler {
                 progressMillis + (lastResort ? 3 : 1) * periodMillis + (room.relaysBusy ? RELAY_PAUSE_MILLIS : 0);
         int rank = getRank(candidate, room);
         double rankLog = StrictMath.log1p(rank) / StrictMath.log(2);
-        if (target == null && !((lastResort || rank > 0) && now - lastReportMillis < MAX_WAIT_MILLIS)) {
+        if (target == null && !((lastResort || rank > MAX_BRIDGE_RANK) && now - lastReportMillis < MAX_WAIT_MILLIS)) {
             // Nobody reports a small gap, so the servers of a site take turns. Twice as many start in each.
             return now >= firstTurnMillis + (rankLog + (room.gapReported ? 1 : 0)) * periodMillis;
         }

@@ -17,7 +17,7 @@ final class StreamBuffers {
     /** The chunks of a closed stream are in flight for this many periods, and a slow link then drains a socket's buffer. */
     private static final int IN_FLIGHT_PERIODS = 2;
 
-    private static final int MAX_LATE_BYTES = 96 << 10;
+    private static final int MAX_LATE_BYTES = 256 << 10;
 
     /** The state of a connection that has had a stream. */
     private static final class ConnectionState {
@@ -86,6 +86,8 @@ final class StreamBuffers {
 
     /** Only closing the connection stops a peer that fills a shared link with chunks that nobody has asked for. */
     void checkUnrequestedChunk(Connection connection, PackChunk chunk) {
+        // The answer to a ping waits behind the chunks in flight, so the period grows for as long as those last.
+        connection.measureQueueDelay();
         ConnectionState state = connections.get(connection.getId());
         if (state != null
                 && scheduler.getNow() - state.lastCloseMillis
