@@ -148,6 +148,10 @@ public final class Connection {
         return liveness.isOverdue();
     }
 
+    public boolean awaitsPong() {
+        return liveness.awaitsPong();
+    }
+
     /** Returns whether bytes have arrived at or after {@code millis}. */
     public boolean wasHeardSince(long millis) {
         return liveness.getLastHeardMillis() >= millis;

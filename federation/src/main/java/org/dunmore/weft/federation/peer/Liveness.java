@@ -198,4 +198,8 @@ final class Liveness {
         }
         alarm.wakeAt(acknowledgeDeadline);
     }
+
+    boolean awaitsPong() {
+        return awaitsPong;
+    }
 }

@@ -7,6 +7,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.Ping;
 import org.jspecify.annotations.Nullable;
 
 /** Accounts for what the inbound streams of all rooms buffer, reassemble and hash. */
@@ -18,6 +19,7 @@ final class StreamBuffers {
     private static final int IN_FLIGHT_PERIODS = 2;
 
     private static final int MAX_LATE_BYTES = 256 << 10;
+    private static final long MAX_IN_FLIGHT_MILLIS = 40_000;
 
     /** The state of a connection that has had a stream. */
     private static final class ConnectionState {
@@ -25,6 +27,7 @@ final class StreamBuffers {
         long lastBulkMillis = Scheduler.DISTANT_PAST;
         long lastCloseMillis = Scheduler.DISTANT_PAST;
         int lateBytes;
+        boolean pingedSinceClose;
     }
 
     /** The one stream whose large pack is decoded and partly hashed. More would overflow the young generation. */
@@ -50,6 +53,7 @@ final class StreamBuffers {
         ConnectionState state = getState(connection);
         state.lastCloseMillis = scheduler.getNow();
         state.lateBytes = 0;
+        state.pingedSinceClose = false;
     }
 
     void removeConnection(Connection connection) {
@@ -86,17 +90,24 @@ final class StreamBuffers {
 
     /** Only closing the connection stops a peer that fills a shared link with chunks that nobody has asked for. */
     void checkUnrequestedChunk(Connection connection, PackChunk chunk) {
-        // The answer to a ping waits behind the chunks in flight, so the period grows for as long as those last.
-        connection.measureQueueDelay();
         ConnectionState state = connections.get(connection.getId());
-        if (state != null
-                && scheduler.getNow() - state.lastCloseMillis
-                        > IN_FLIGHT_PERIODS * connection.getPeer().getPeriodMillis()) {
+        if (state != null && !mayBeInFlight(connection, state)) {
             state.lateBytes += chunk.bytes().length;
         }
         if (state == null || state.lateBytes > MAX_LATE_BYTES) {
             throw new MalformedDataException("stream " + chunk.streamId() + " is not open");
         }
+    }
+
+    /** The answer to a ping follows all that the peer sent before it learned of the close, however long the queue is. */
+    private boolean mayBeInFlight(Connection connection, ConnectionState state) {
+        if (!state.pingedSinceClose) {
+            state.pingedSinceClose = true;
+            connection.sendMessage(new Ping());
+        }
+        long closedMillis = scheduler.getNow() - state.lastCloseMillis;
+        return closedMillis <= IN_FLIGHT_PERIODS * connection.getPeer().getPeriodMillis()
+                || (connection.awaitsPong() && closedMillis < MAX_IN_FLIGHT_MILLIS);
     }
 
     private ConnectionState getState(Connection connection) {
