@@ -172,7 +172,7 @@ public final class ConnectionPlanner {
     /** If {@code peer} was unreachable, a split may have healed, which outdates the failures of the other peers. */
     private void recordReached(Peer peer) {
         long now = scheduler.getNow();
-        if (peer.failureCount > 0) {
+        if (peer.hasFailed()) {
             // On a saturated link, lost packets cause failures and recoveries all the time.
             double factor = peer.isOverWan() ? Math.min(MAX_HEAL_INTERVAL_FACTOR, uplink.getSlowdown(now)) : 1;
             uplink.recordRecovery(now);
@@ -254,7 +254,7 @@ public final class ConnectionPlanner {
         }
         boolean expectsQueue = peer.isOverWan() && uplink.getSlowdown(now) > 1;
         boolean mayOverlap =
-                peer.failureCount > 0 && (!expectsQueue || need.failureOutdated || priority == DialPriority.GAP);
+                peer.hasFailed() && (!expectsQueue || need.failureOutdated || priority == DialPriority.GAP);
         if (dialer.hasDial(peer, mayOverlap)) {
             return now + POLL_MILLIS;
         }

@@ -76,6 +76,6 @@ final class DialNeed {
     }
 
     boolean isRetry() {
-        return peer.failureCount > 0 && !failureOutdated;
+        return peer.hasFailed() && !failureOutdated;
     }
 }

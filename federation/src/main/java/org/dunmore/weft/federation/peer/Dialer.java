@@ -99,7 +99,7 @@ final class Dialer {
         boolean useLongTimeout = dialNumber % LONG_DIAL_PERIOD == 0
                 || (peer.isSeedPlaceholder() && peer.failureCount == 0)
                 || (peer.path.getRoundTripMillis() < 0 && dialNumber % (LONG_DIAL_PERIOD / 2) == 2);
-        long pathMillis = peer.failureCount > 0 && !useLongTimeout
+        long pathMillis = peer.hasFailed() && !useLongTimeout
                 ? (expectsQueue ? 3 : 1) * peer.path.getUncongestedRoundTripMillis()
                 : 3L * peer.path.getRoundTripMillis();
         return Math.max(useLongTimeout ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, pathMillis);
@@ -140,9 +140,8 @@ final class Dialer {
         int roundTripMillis = measuredMillis > 0 ? measuredMillis : (int) (now - dial.startMillis);
         peer.recordRoundTrip(roundTripMillis, now);
         long lastSynMillis = now - roundTripMillis;
-        boolean reducedWindow = peer.failureCount > 0
-                && !peer.handshakeFailed
-                && lastSynMillis - dial.startMillis > MAX_SYN_DELAY_MILLIS;
+        boolean reducedWindow =
+                peer.hasFailed() && !peer.handshakeFailed && lastSynMillis - dial.startMillis > MAX_SYN_DELAY_MILLIS;
         abortDials(
                 peer,
                 other -> other.phase == Phase.CONNECTING && !(reducedWindow && other.startMillis >= lastSynMillis));
@@ -150,8 +149,7 @@ final class Dialer {
             abortDial(dial);
         } else {
             // The request for a sole contact follows the probes of its site.
-            scheduleTimeout(
-                    dial, PROBE_LINGER_MILLIS + (peer.failureCount > 0 ? peer.path.getAnswerTimeoutMillis() : 0));
+            scheduleTimeout(dial, PROBE_LINGER_MILLIS + (peer.hasFailed() ? peer.path.getAnswerTimeoutMillis() : 0));
         }
         listener.onAnswered(peer, dial.handshakeCharged);
     }

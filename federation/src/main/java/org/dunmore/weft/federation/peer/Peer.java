@@ -131,6 +131,10 @@ public final class Peer {
         return connection == null && (failureCount > 0 || descriptor == null);
     }
 
+    boolean hasFailed() {
+        return failureCount > 0;
+    }
+
     /** Returns whether the peer has recovered from a cut while the others of its site stay unreachable. */
     public boolean isSoleContact() {
         return soleContact;

@@ -85,11 +85,11 @@ final class SoleContacts {
     /** Starts the check of {@code contact}, unless one of {@code sitePeers}, the others of its site, has recovered before it. */
     void startCheck(Peer contact, Collection<Peer> sitePeers, long now) {
         long outageMillis = Math.min(contact.getUnreachableSinceMillis(), now - RECENT_RECOVERY_MILLIS);
-        if (sitePeers.stream().anyMatch(peer -> !peer.isUnreachable() && peer.getRecoveredMillis() >= outageMillis)) {
+        if (sitePeers.stream().anyMatch(peer -> !peer.hasFailed() && peer.getRecoveredMillis() >= outageMillis)) {
             return;
         }
         List<Peer> unreachablePeers = sitePeers.stream()
-                .filter(Peer::isUnreachable)
+                .filter(Peer::hasFailed)
                 // A peer that failed before the split says nothing about the link.
                 .sorted(Comparator.comparingLong(Peer::getUnreachableSinceMillis)
                         .reversed())
@@ -124,8 +124,7 @@ final class SoleContacts {
         long nextMillis = Scheduler.NEVER;
         for (var iterator = checks.iterator(); iterator.hasNext(); ) {
             Check check = iterator.next();
-            if (check.contact.isUnreachable()
-                    || !check.unreachablePeers.stream().allMatch(Peer::isUnreachable)) {
+            if (check.contact.hasFailed() || !check.unreachablePeers.stream().allMatch(Peer::hasFailed)) {
                 iterator.remove();
             } else if (check.missingWitnessCount > 0) {
                 check.undialedPeers

@@ -162,7 +162,7 @@ final class UplinkMonitor {
     }
 
     private static boolean showsSaturation(Peer peer, long now) {
-        boolean failedAgain = peer.failureCount > 0 && now - peer.getRecoveredMillis() < RECONNECTION_MILLIS;
+        boolean failedAgain = peer.hasFailed() && now - peer.getRecoveredMillis() < RECONNECTION_MILLIS;
         return failedAgain || peer.path.hasRecentQueue(now) || peer.getCongestionMillis() > MAX_CONGESTION_MILLIS;
     }
 }

@@ -21,6 +21,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
 
     private long now = 1_000_000;
     private long lastBulkMillis = Scheduler.DISTANT_PAST;
+    private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private final Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
     private final List<Peer> peers = createPeers("east", 100, 600);
     private final SiteMap sites = new SiteMap("self");
@@ -192,6 +193,21 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
         assertThat(collectDials(5000, requests)).containsAll(peers.get(1).getAddresses());
     }
 
+    @ParameterizedTest
+    @CsvSource({"50000, 16", "70000, 4"})
+    void serverOfASmallSiteSearchesFasterUnlessItIsIdle(long idleMillis, int dialsPerSecond) {
+        sites.updateOwnSite(List.of(), _ -> null);
+        peers.forEach(peer -> peer.recordFailure(now, now));
+
+        List<String> addresses = collectDials(50_000, () -> {
+            lastAppendMillis = now - idleMillis;
+            peers.forEach(peer -> planner.requestProbe(peer, DialPriority.SEARCH));
+        });
+
+        assertThat(addresses).hasSizeBetween(48 * dialsPerSecond, 52 * dialsPerSecond);
+        assertThat(addresses.subList(peers.size(), 190)).doesNotHaveDuplicates();
+    }
+
     /** Runs {@code requests} each second for {@code durationMillis}, and returns the dialed addresses. */
     private List<String> collectDials(long durationMillis, Runnable requests) {
         List<String> addresses = new ArrayList<>();
@@ -235,6 +251,6 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
 
     @Override
     public long getLastAppendMillis() {
-        return Scheduler.DISTANT_PAST;
+        return lastAppendMillis;
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -33,6 +34,11 @@ class ConnectionPlannerTest {
                 fixture.sendMessage(index % (2 * west.size()));
                 fixture.simulation().runFor(1000);
             }
+        }
+
+        long countHandshakes() {
+            return fixture.getNetwork().countHandshakes(west, east)
+                    + fixture.getNetwork().countHandshakes(east, west);
         }
 
         /** Returns how many connections carry events from west to east. */
@@ -77,7 +83,45 @@ class ConnectionPlannerTest {
 
         fixture.getNetwork().healNetwork(List.of(sites.west.get(index)), List.of(sites.east.get(index)));
 
-        assertThat(fixture.awaitEvent(12, fixture.sendMessage(0))).isLessThan(25_000);
+        long formerCount = sites.countHandshakes();
+        EventId eventId = fixture.sendMessage(0);
+        long connectMillis =
+                fixture.simulation().runUntil(() -> sites.countHandshakes() > formerCount, 4000, () -> "no handshake");
+
+        assertThat(connectMillis + fixture.awaitEvent(12, eventId)).isLessThan(25_000);
+    }
+
+    @Test
+    void failuresFromASplitCauseNoProbesOfTheReturnedMembers() {
+        TwoSites sites = TwoSites.createSites(12, 50);
+        SimulatedNetwork network = sites.fixture.getNetwork();
+        network.cutGroups(sites.west, sites.east);
+        sites.sendMessages(30);
+        network.healNetwork();
+        sites.sendMessages(3);
+        long formerCount = network.countDials(sites.west, sites.east);
+
+        sites.sendMessages(12);
+
+        assertThat(network.countDials(sites.west, sites.east) - formerCount).isLessThan(40);
+    }
+
+    /** Without an event or a ping, a connection over a WAN would seem to work for 15 s or more. */
+    @Test
+    void quietConnectionsArePingedWhenTheirMembersLeaveTheTree() {
+        TwoSites sites = TwoSites.createSites(6, 600);
+        sites.sendMessages(60);
+        Set<SimulatedServer> pingSenders = new HashSet<>();
+        sites.fixture.getNetwork().cutGroups(sites.west, sites.east);
+        sites.fixture.simulation().addFrameListener((source, target, frame) -> {
+            if (target.equals(sites.east.getLast()) && MessageCodec.decode(frame) instanceof Message.Ping) {
+                pingSenders.add(source);
+            }
+        });
+
+        sites.sendMessages(4);
+
+        assertThat(sites.west).filteredOn(pingSenders::contains).hasSizeGreaterThan(3);
     }
 
     @Test
