@@ -173,8 +173,16 @@ public final class ConnectionPlanner {
     private void recordReached(Peer peer) {
         long now = scheduler.getNow();
         if (peer.hasFailed()) {
-            // On a saturated link, lost packets cause failures and recoveries all the time.
-            double factor = peer.isOverWan() ? Math.min(MAX_HEAL_INTERVAL_FACTOR, uplink.getSlowdown(now)) : 1;
+            // On a saturated link, lost packets cause failures and recoveries all the time. Only the first peer of a
+            // site
+            // shows that a further link has healed.
+            boolean firstOfSite =
+                    now - getNeed(peer).siteRecoveredMillis > MAX_HEAL_INTERVAL_FACTOR * MIN_HEAL_INTERVAL_MILLIS
+                            && !peer.getAddresses().isEmpty();
+            double wanFactor = firstOfSite
+                    ? Math.min(MAX_HEAL_INTERVAL_FACTOR, uplink.getSlowdown(now))
+                    : MAX_HEAL_INTERVAL_FACTOR;
+            double factor = peer.isOverWan() ? wanFactor : 1;
             uplink.recordRecovery(now);
             recordSiteRecovery(peer, now);
             if (now - lastHealMillis >= factor * MIN_HEAL_INTERVAL_MILLIS) {
@@ -252,15 +260,12 @@ public final class ConnectionPlanner {
         if (now < dueMillis) {
             return dueMillis;
         }
-        boolean expectsQueue = peer.isOverWan() && uplink.getSlowdown(now) > 1;
-        boolean mayOverlap =
-                peer.hasFailed() && (!expectsQueue || need.failureOutdated || priority == DialPriority.GAP);
-        if (dialer.hasDial(peer, mayOverlap)) {
+        if (dialer.hasDial(peer, policy.mayOverlap(need, priority, now))
+                || (!priority.isUrgent() && peer.isOverWan() && uplink.getOverloadDelayMillis(peer, now) > 0)) {
             return now + POLL_MILLIS;
         }
         long timeoutMillis =
-                Math.max(Dialer.getTimeoutMillis(peer, expectsQueue), soleContacts.getWitnessTimeoutMillis(peer))
-                        + (peer.isOverWan() ? uplink.getMaxCongestionMillis(now) : 0);
+                Math.max(policy.getTimeoutMillis(need, priority, now), soleContacts.getWitnessTimeoutMillis(peer));
         Cost cost = policy.findCost(need, priority, timeoutMillis, now);
         if (cost != null) {
             dueMillis = tryChargeOverdueLink(need, priority, cost, now) ? now : budget.tryCharge(cost, now);

@@ -14,6 +14,9 @@ final class DialPolicy {
     /** If a large gap then arrives, further lazy links to other sites wait this long. */
     static final long GAP_YIELD_MILLIS = 15_000;
 
+    /** Ends before TCP's fourth SYN at 7 s, which could not be answered in time. */
+    private static final long HEAL_RETRY_TIMEOUT_MILLIS = 6900;
+
     /** A server that stored an event within this time is not idle, so the limit on idle traffic does not apply. */
     private static final long ACTIVE_MILLIS = 60_000;
     /** The same for a {@link DialPriority#GAP}, whose faster retries cost more CPU time. */
@@ -73,6 +76,26 @@ final class DialPolicy {
         return (peer.handshakeFailed ? DialPriority.SEARCH : priority).getRetryMillis(peer.isOverWan());
     }
 
+    /** Returns whether a dial may start while an earlier one is unanswered. */
+    boolean mayOverlap(DialNeed need, DialPriority priority, long now) {
+        return need.peer.hasFailed()
+                && (need.failureOutdated
+                        || priority == DialPriority.GAP
+                        || !(expectsQueue(need.peer, now) || hasFailedInHeal(need.peer, now)));
+    }
+
+    /** A dial that ends before its answer arrives loads the link and shows no queue, so it would be repeated forever. */
+    long getTimeoutMillis(DialNeed need, DialPriority priority, long now) {
+        Peer peer = need.peer;
+        long millis = Dialer.getTimeoutMillis(peer, expectsQueue(peer, now));
+        if (peer.isOverWan()) {
+            millis += Math.max(uplink.getMaxCongestionMillis(now), 2 * uplink.getOverloadDelayMillis(peer, now));
+        }
+        return priority == DialPriority.REQUIRED && hasFailedInHeal(peer, now)
+                ? Math.max(millis, HEAL_RETRY_TIMEOUT_MILLIS)
+                : millis;
+    }
+
     /** Returns until when a dial leaves the links and the CPU to the latest heal. */
     long getYieldEndMillis(Peer peer, DialPriority priority) {
         if (priority.isUrgent()) {
@@ -107,6 +130,17 @@ final class DialPolicy {
         return need.needsUrgentConnection(now) && !isHandshakeFree(need, now) ? getPacedCost(need.peer) : null;
     }
 
+    private boolean expectsQueue(Peer peer, long now) {
+        return peer.isOverWan() && uplink.getSlowdown(now) > 1;
+    }
+
+    private boolean hasFailedInHeal(Peer peer, long now) {
+        return peer.isOverWan()
+                && !peer.getAddresses().isEmpty()
+                && peer.getLastFailedAttemptMillis() >= uplink.getHealStartMillis()
+                && uplink.isReconnecting(now);
+    }
+
     /** Returns whether the peer's site is connected, or may have been lost again only because its link is full. */
     private boolean isLinkProbablyUp(DialNeed need) {
         Peer peer = need.peer;
@@ -133,7 +167,10 @@ final class DialPolicy {
     }
 
     private Cost getRetryCost(Peer peer, DialPriority priority, long timeoutMillis, long now) {
-        int bytes = UpkeepBudget.SYN_BYTES * (metered ? countSyns(timeoutMillis) : 1);
+        int bytes = UpkeepBudget.SYN_BYTES
+                * (metered || (priority != DialPriority.GAP && hasFailedInHeal(peer, now))
+                        ? countSyns(timeoutMillis)
+                        : 1);
         long activeMillis = priority == DialPriority.GAP ? ACTIVE_GAP_MILLIS : ACTIVE_MILLIS;
         int activeBytes =
                 !metered && now - lastAppendMillis.getAsLong() < activeMillis ? bytes / ACTIVE_RETRY_FACTOR : bytes;

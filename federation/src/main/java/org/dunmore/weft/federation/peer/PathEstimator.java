@@ -27,6 +27,7 @@ final class PathEstimator {
     private long steadyPingMillis;
     private int steadyPingCount;
     private long lastQueuedMillis = Scheduler.DISTANT_PAST;
+    private long lastQueueDelayMillis;
     private int roundTripMillis = -1;
     private int minRoundTripMillis = -1;
     private int outageRoundTripMillis = -1;
@@ -91,6 +92,11 @@ final class PathEstimator {
         return now - lastQueuedMillis < 2 * (SHARED_PERIOD_MILLIS + (long) PERIOD_ROUND_TRIPS * minRoundTripMillis);
     }
 
+    /** Returns how long the last queued handshake or ping waited, or 0 if that was long ago. */
+    long getRecentQueueDelayMillis(long now) {
+        return now - lastQueuedMillis < QUEUE_MEMORY_MILLIS / 2 ? lastQueueDelayMillis : 0;
+    }
+
     /** Returns the longest round trip that does not yet extend timeouts. */
     long getUncongestedRoundTripMillis() {
         return 3L * minRoundTripMillis / 2;
@@ -122,6 +128,7 @@ final class PathEstimator {
     private void recordQueue(long millis, long now) {
         if (millis - minRoundTripMillis > getQueueThresholdMillis()) {
             lastQueuedMillis = now;
+            lastQueueDelayMillis = millis - minRoundTripMillis;
         }
     }
 

@@ -14,6 +14,13 @@ final class UplinkMonitor {
     private static final long RECONNECTION_MILLIS = 20_000;
     private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
     private static final long MAX_CONGESTION_MILLIS = 1000;
+    /** One transfer queues about a round trip each way. A longer delay than that and this comes from many flows. */
+    private static final long MIN_OVERLOAD_DELAY_MILLIS = 1500;
+
+    private static final long MAX_OVERLOAD_DELAY_MILLIS = 12_000;
+    /** One peer can feign an overload, so it counts only this long after a heal began. */
+    private static final long MAX_OVERLOAD_MILLIS = 120_000;
+
     private static final long SAMPLE_INTERVAL_MILLIS = 100;
 
     private static final int MAX_HEAL_SLOWDOWN = 1024;
@@ -30,6 +37,9 @@ final class UplinkMonitor {
     private final LongSupplier lastBulkMillis;
     /** When each site last showed saturation. */
     private final Map<String, Long> saturatedSites = new HashMap<>();
+
+    /** The longest recent queue delay to each site whose link is overloaded. */
+    private final Map<String, Long> overloadDelays = new HashMap<>();
 
     private long firstRecoveryMillis = Scheduler.DISTANT_PAST;
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
@@ -70,7 +80,11 @@ final class UplinkMonitor {
 
     /** Returns whether rooms are reconnecting or a gap is arriving. */
     boolean isHealing(long now) {
-        return now - lastRecoveryMillis <= RECONNECTION_MILLIS || isReceivingGap(now);
+        return isReconnecting(now) || isReceivingGap(now);
+    }
+
+    boolean isReconnecting(long now) {
+        return now - lastRecoveryMillis <= RECONNECTION_MILLIS;
     }
 
     long getHealStartMillis() {
@@ -116,7 +130,16 @@ final class UplinkMonitor {
     /** Returns whether a heal has filled the link to the site of {@code peer}, and handshakes alone may overload that link. */
     boolean isSlowLinkFull(Peer peer, long now) {
         samplePeers(now);
-        return !hasRateEvidence && isHealing(now) && saturatedSites.containsKey(peer.getSite());
+        return (!hasRateEvidence && isHealing(now) && saturatedSites.containsKey(peer.getSite()))
+                || getOverloadDelayMillis(peer, now) > 0;
+    }
+
+    /** Returns the queue delay to the site of {@code peer} if a heal has overloaded its link, whatever other links show, or 0. */
+    long getOverloadDelayMillis(Peer peer, long now) {
+        samplePeers(now);
+        return isHealing(now) && now - firstRecoveryMillis < MAX_OVERLOAD_MILLIS
+                ? overloadDelays.getOrDefault(peer.getSite(), 0L)
+                : 0;
     }
 
     /** Returns whether the link to the site of {@code peer} may be full. Without evidence of a rate, any link may be. */
@@ -141,6 +164,7 @@ final class UplinkMonitor {
         }
         sampledMillis = now;
         saturatedSites.values().removeIf(millis -> now - millis > RECONNECTION_MILLIS / 2);
+        overloadDelays.clear();
         int saturatedPeerCount = 0;
         maxCongestionMillis = 0;
         for (Peer peer : peers) {
@@ -148,6 +172,10 @@ final class UplinkMonitor {
                 if (showsSaturation(peer, now)) {
                     saturatedPeerCount++;
                     saturatedSites.put(peer.getSite(), now);
+                }
+                long delayMillis = Math.min(MAX_OVERLOAD_DELAY_MILLIS, peer.path.getRecentQueueDelayMillis(now));
+                if (delayMillis > Math.max(MIN_OVERLOAD_DELAY_MILLIS, 2L * peer.getMinRoundTripMillis())) {
+                    overloadDelays.merge(peer.getSite(), delayMillis, Math::max);
                 }
                 maxCongestionMillis = Math.max(maxCongestionMillis, peer.getCongestionMillis());
             }

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -159,7 +160,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
             planner.requestConnection(peers.get(1), DialPriority.GAP);
         });
 
-        assertThat(addresses).hasSizeBetween(8, 12);
+        assertThat(addresses).hasSizeBetween(4, 6);
     }
 
     @ParameterizedTest
@@ -206,6 +207,34 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
 
         assertThat(addresses).hasSizeBetween(48 * dialsPerSecond, 52 * dialsPerSecond);
         assertThat(addresses.subList(peers.size(), 190)).doesNotHaveDuplicates();
+    }
+
+    /** A fast link to one site has ended the slowdown, and that site's servers keep returning. */
+    @Test
+    void furtherRecoveriesOfASiteDoNotRepeatTheDialsThatTimeOut() {
+        peers.forEach(peer -> peer.recordFailure(now, now));
+        Iterator<Peer> returningPeers = peers.subList(20, 100).iterator();
+
+        List<String> addresses = collectDials(30_000, () -> {
+            peers.subList(0, 20).forEach(peer -> planner.requestProbe(peer, DialPriority.REQUIRED));
+            planner.recordConnected(returningPeers.next());
+            uplink.recordPackBytes(2_000_000, now);
+        });
+
+        assertThat(addresses).hasSizeBetween(20, 60);
+    }
+
+    @Test
+    void overloadedSiteGetsNoOptionalDialsAlthoughAnotherLinkIsFast() {
+        peers.subList(0, 2).forEach(peer -> peer.reportedSiteName = "radio");
+        uplink.recordRecovery(now);
+
+        assertThat(collectDials(19_000, () -> {
+                    uplink.recordPackBytes(2_000_000, now);
+                    peers.getFirst().recordRoundTrip(4000, now);
+                    peers.subList(1, 3).forEach(peer -> planner.requestConnection(peer, DialPriority.FIRST_LAZY));
+                }))
+                .hasSameElementsAs(peers.get(2).getAddresses());
     }
 
     /** Runs {@code requests} each second for {@code durationMillis}, and returns the dialed addresses. */

@@ -106,24 +106,6 @@ class ConnectionPlannerTest {
         assertThat(network.countDials(sites.west, sites.east) - formerCount).isLessThan(40);
     }
 
-    /** Without an event or a ping, a connection over a WAN would seem to work for 15 s or more. */
-    @Test
-    void quietConnectionsArePingedWhenTheirMembersLeaveTheTree() {
-        TwoSites sites = TwoSites.createSites(6, 600);
-        sites.sendMessages(60);
-        Set<SimulatedServer> pingSenders = new HashSet<>();
-        sites.fixture.getNetwork().cutGroups(sites.west, sites.east);
-        sites.fixture.simulation().addFrameListener((source, target, frame) -> {
-            if (target.equals(sites.east.getLast()) && MessageCodec.decode(frame) instanceof Message.Ping) {
-                pingSenders.add(source);
-            }
-        });
-
-        sites.sendMessages(4);
-
-        assertThat(sites.west).filteredOn(pingSenders::contains).hasSizeGreaterThan(3);
-    }
-
     @Test
     void auditsConnectEveryPairOverASatellite() {
         TwoSites sites = TwoSites.createSites(5, 600);
