@@ -75,6 +75,11 @@ public final class MultiHostNetwork implements Network {
                 .map(index -> "meta skgid %d tcp dport %s snat to %s:%s\n"
                         .formatted(FIRST_GROUP_ID + index, FEDERATION_PORTS, getHost(index), formatSourcePorts(index)))
                 .collect(Collectors.joining());
+        // A dial that reuses the addresses of a closed connection keeps its translation, which may be another server's.
+        String staleTranslations = indexes.stream()
+                .map(index -> "meta skgid %d ct direction original tcp dport %s tcp sport != %s drop\n"
+                        .formatted(FIRST_GROUP_ID + index, FEDERATION_PORTS, formatSourcePorts(index)))
+                .collect(Collectors.joining());
         String countDialer = "ct reply proto-src " + FEDERATION_PORTS + " counter name ct reply proto-dst "
                 + FirewallTable.formatCounterMap(indexes, this::formatSourcePorts);
         String countAcceptor = "counter name ct reply proto-src "
@@ -87,10 +92,11 @@ public final class MultiHostNetwork implements Network {
                 ip daddr %2$s meta l4proto tcp ct direction original %4$s
                 }
                 chain sent { type filter hook postrouting priority 101;
+                %5$s
                 ip saddr %2$s meta l4proto tcp ct direction original %3$s
                 ip saddr %2$s meta l4proto tcp ct direction reply %4$s
                 }
-                """.formatted(translations, hostAddresses.get(hostIndex), countDialer, countAcceptor);
+                """.formatted(translations, hostAddresses.get(hostIndex), countDialer, countAcceptor, staleTranslations);
     }
 
     private String getHost(int serverIndex) {
