@@ -15,6 +15,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends events through the client API, retries messages, and records each outcome. Thread-safe. */
 public final class EventSender {
+    /** An attack can stall its own server, and a load ends only with its last send. */
+    private static final int HOSTILE_TIMEOUT_SECONDS = 10;
+
     private static final long RETRY_WINDOW_MICROS = 10_000_000;
     private static final int RETRY_DELAY_MILLIS = 250;
     private static final int FORBIDDEN = 403;
@@ -100,6 +103,9 @@ public final class EventSender {
             CompletableFuture<String> response = request.stateKey == null
                     ? client.sendEvent(roomId, request.type, transactionId, request.content)
                     : client.sendState(roomId, request.type, request.stateKey, request.content);
+            if (!accounts.getPopulation().isHonest(server)) {
+                response.orTimeout(HOSTILE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
             response.whenComplete((eventId, failure) -> {
                 try {
                     if (failure == null) {
