@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
-    private final PriorityPoller priorityPoller;
+    private final ClientPoller clients;
     private final PollInterval interval;
     private volatile @Nullable Thread loopThread;
     private long lastPollNanos = System.nanoTime();
-    private long lastPriorityPollNanos = lastPollNanos;
+    private long lastClientPollNanos = lastPollNanos;
 
-    PacedIoHandler(IoHandler delegate, PriorityPoller priorityPoller, PollInterval interval) {
-        this.priorityPoller = priorityPoller;
+    PacedIoHandler(IoHandler delegate, ClientPoller clients, PollInterval interval) {
+        this.clients = clients;
         this.delegate = delegate;
         this.interval = interval;
     }
@@ -33,11 +33,11 @@ final class PacedIoHandler implements IoHandler {
         if (getRemainingNanos() > 0) {
             return 0;
         }
-        lastPriorityPollNanos = System.nanoTime();
-        if (lastPriorityPollNanos - lastPollNanos < interval.getNanos()) {
-            return priorityPoller.pollSockets();
+        lastClientPollNanos = System.nanoTime();
+        if (lastClientPollNanos - lastPollNanos < interval.getNanos()) {
+            return clients.pollSockets();
         }
-        lastPollNanos = lastPriorityPollNanos;
+        lastPollNanos = lastClientPollNanos;
         return delegate.run(context);
     }
 
@@ -63,12 +63,12 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public void destroy() {
         delegate.destroy();
-        priorityPoller.close();
+        clients.close();
     }
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return priorityPoller.mirrorRegistration(handle, delegate.register(handle));
+        return clients.mirrorRegistration(handle, delegate.register(handle));
     }
 
     @Override
@@ -79,6 +79,6 @@ final class PacedIoHandler implements IoHandler {
     private long getRemainingNanos() {
         long now = System.nanoTime();
         return Math.min(
-                lastPollNanos + interval.getNanos() - now, lastPriorityPollNanos + interval.getPriorityNanos() - now);
+                lastPollNanos + interval.getNanos() - now, lastClientPollNanos + interval.getClientNanos() - now);
     }
 }

@@ -24,10 +24,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
     /** Far above what the protocol queues. It bounds TLS's own replies, such as key updates, to a peer that never reads. */
     static final int MAX_QUEUED_BYTES = 8 << 20;
 
-    // A frame of this size in either direction is part of a gap, and gives the socket priority for at least this time.
-    private static final int MIN_PRIORITY_FRAME_BYTES = PackChunk.MAX_BYTES / 2;
-    private static final long PRIORITY_MICROS = 1_000_000;
-
     private final Channel channel;
     private final FederationTls tls;
     private final LinkRates rates;
@@ -50,8 +46,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
 
     private boolean awaitsFirstFrame = true;
     private boolean closed;
-    private boolean hasPriority;
-    private boolean renewsPriority;
     /** Whether the current read from the socket has completed a frame. */
     private boolean frameRead;
 
@@ -115,7 +109,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
 
     @Override
     public void queueFrame(byte[] frame) {
-        recordFrame(frame);
         unflushedFrames.add(frame);
         unreportedLengths.enqueue(frame.length);
     }
@@ -200,22 +193,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         }
     }
 
-    private void recordFrame(byte[] frame) {
-        renewsPriority |= frame.length >= MIN_PRIORITY_FRAME_BYTES;
-        if (renewsPriority && !hasPriority) {
-            updatePriority();
-        }
-    }
-
-    private void updatePriority() {
-        hasPriority = renewsPriority;
-        renewsPriority = false;
-        PriorityPoller.setPriority(channel, hasPriority);
-        if (hasPriority) {
-            Sockets.scheduleWhileOpen(channel, PRIORITY_MICROS, this::updatePriority);
-        }
-    }
-
     private void handleSecured(ServerCertificate peer) throws SSLException {
         int roundTripMillis = TcpOptions.getRoundTripMillis(channel);
         pacer = new Pacer(channel, this, rates.getUplinkRate());
@@ -230,7 +207,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
 
     private void handleFrame(byte[] frame) {
         frameRead = true;
-        recordFrame(frame);
         if (frame.length >= PackChunk.MIN_BYTES) {
             arrivals.recordLargeFrame();
         }

@@ -13,7 +13,7 @@ public final class PollInterval {
     /** Below this utilization, an interval short enough for that limit would seldom join two inputs. */
     private static final double MIN_UTILIZATION = 0.6;
 
-    /** The interval of a saturated loop while a gap arrives. It does not apply to sockets with priority. */
+    /** The interval of a saturated loop while a gap arrives. It applies only to peers. */
     private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** What is added for a loop that only waits for a core. Other processes then delay messages in any case. */
@@ -55,15 +55,15 @@ public final class PollInterval {
     private long slackMillis;
     private long busyResponseMillis;
     private long nanos;
-    private long priorityNanos;
+    private long clientNanos;
 
     public long getNanos() {
         return nanos;
     }
 
-    /** Returns the interval for the sockets of the {@link PriorityPoller}, which is at most {@link #getNanos}. */
-    long getPriorityNanos() {
-        return priorityNanos;
+    /** Returns the interval for the sockets of clients, which is at most {@link #getNanos}. */
+    long getClientNanos() {
+        return clientNanos;
     }
 
     /** Returns the least time between two batches of responses to long polls. */
@@ -95,7 +95,7 @@ public final class PollInterval {
                 catchingUp ? CATCH_UP_NANOS * utilization : SATURATED_NANOS * scaleExcess(utilization, MIN_UTILIZATION);
         double starvedNanos = STARVED_NANOS * scaleExcess(meanWaitShare, MIN_WAIT_SHARE);
         nanos = (long) (loadNanos + starvedNanos);
-        priorityNanos = (long) (Math.min(loadNanos, (double) SATURATED_NANOS) + starvedNanos);
+        clientNanos = (long) (Math.min(loadNanos, (double) SATURATED_NANOS) + starvedNanos);
         busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
         double overload = Math.max(

@@ -37,7 +37,7 @@ public final class Sockets {
                 1,
                 new DefaultThreadFactory("weft-loop"),
                 executor -> new PacedIoHandler(
-                        epoll.newHandler(executor), new PriorityPoller(epoll.newHandler(executor)), pollInterval));
+                        epoll.newHandler(executor), new ClientPoller(epoll.newHandler(executor)), pollInterval));
         return group.next();
     }
 
@@ -82,8 +82,8 @@ public final class Sockets {
             EventLoop eventLoop, InetSocketAddress address, Consumer<SocketChannel> initializer) {
         ServerBootstrap bootstrap = new ServerBootstrap()
                 .channel(EpollServerSocketChannel.class)
-                .attr(PriorityPoller.STARTS_WITH_PRIORITY, true)
-                .childAttr(PriorityPoller.STARTS_WITH_PRIORITY, true);
+                .attr(ClientPoller.IS_CLIENT, true)
+                .childAttr(ClientPoller.IS_CLIENT, true);
         return openListener(eventLoop, address, bootstrap, initializer);
     }
 

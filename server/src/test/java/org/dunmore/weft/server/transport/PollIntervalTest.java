@@ -93,13 +93,13 @@ class PollIntervalTest implements IoHandlerContext {
     @Timeout(60)
     void clientIsReadBetweenThePollsOfACatchUp() throws Exception {
         interval.recordSample(1, 0, true);
-        AtomicBoolean readByPriorityPoller = new AtomicBoolean();
+        AtomicBoolean readByClientPoller = new AtomicBoolean();
         ChannelInboundHandlerAdapter echoHandler = new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
-                readByPriorityPoller.set(StackWalker.getInstance()
+                readByClientPoller.set(StackWalker.getInstance()
                         .walk(frames ->
-                                frames.anyMatch(frame -> frame.getClassName().equals(PriorityPoller.class.getName()))));
+                                frames.anyMatch(frame -> frame.getClassName().equals(ClientPoller.class.getName()))));
                 var _ = context.writeAndFlush(message);
             }
         };
@@ -110,11 +110,11 @@ class PollIntervalTest implements IoHandlerContext {
                             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                             channel -> channel.pipeline().addLast(echoHandler))
                     .get());
-            while (!readByPriorityPoller.get() && !Thread.interrupted()) {
+            while (!readByClientPoller.get() && !Thread.interrupted()) {
                 socket.getOutputStream().write(1);
                 assertThat(socket.getInputStream().read()).isOne();
             }
-            assertThat(readByPriorityPoller).isTrue();
+            assertThat(readByClientPoller).isTrue();
         } finally {
             Sockets.stopEventLoop(eventLoop);
         }
@@ -166,6 +166,6 @@ class PollIntervalTest implements IoHandlerContext {
                 getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, (_, _, _) -> ++pollCount);
         Object idleHandler =
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, (_, _, _) -> 0);
-        return new PacedIoHandler((IoHandler) pollCounter, new PriorityPoller((IoHandler) idleHandler), interval);
+        return new PacedIoHandler((IoHandler) pollCounter, new ClientPoller((IoHandler) idleHandler), interval);
     }
 }
