@@ -11,7 +11,7 @@ import org.dunmore.weft.server.transport.PollInterval;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Releases the long polls of all users together, so that their responses share one disk sync. The next release is due when
+ * Holds the long polls of users who have just had a response, and releases them together, so that their responses share one disk sync. The next release is due when
  * the oldest new event reaches {@link #MAX_EVENT_AGE_MILLIS}, within the bounds that the load sets. An origin's wrong clock
  * only selects one of those bounds. See journal/live-cpu.md.
  */
@@ -29,10 +29,10 @@ final class ResponseBatcher {
     private final Runnable releaseTask = this::releaseChecks;
     private long lastReleaseMillis = Scheduler.DISTANT_PAST;
 
-    /** The time of the last release that led to a response. */
-    private long lastResponseMillis = Scheduler.DISTANT_PAST;
+    /** The start of the present interval. */
+    private long startMillis = Scheduler.DISTANT_PAST;
 
-    /** The least origin timestamp of the events since the last release. */
+    /** The least origin timestamp of the events that the held polls wait with. */
     private long oldestTimestamp = Scheduler.NEVER;
 
     private @Nullable Future<?> timer;
@@ -44,15 +44,18 @@ final class ResponseBatcher {
         this.time = time;
     }
 
-    /** Returns whether the next release is sure to precede {@code deadlineMillis}. */
-    boolean releasesBefore(long deadlineMillis) {
-        return time.getMonotonicMillis() + pollInterval.getMaxResponseIntervalMillis() < deadlineMillis;
+    /** Returns whether a user's last response is recent, and the next release is sure to precede {@code deadlineMillis}. */
+    boolean holdsPoll(long lastResponseMillis, long deadlineMillis) {
+        long now = time.getMonotonicMillis();
+        long intervalMillis = pollInterval.getMaxResponseIntervalMillis();
+        return now < lastResponseMillis + intervalMillis && now + intervalMillis < deadlineMillis;
     }
 
     /** Runs {@code check} at the next release. It may only queue work. */
-    void addCheck(Runnable check) {
+    void addCheck(Runnable check, long lastResponseMillis) {
         checks.add(check);
         if (timer == null) {
+            startMillis = Math.max(lastReleaseMillis, lastResponseMillis);
             scheduleRelease();
         }
     }
@@ -62,17 +65,12 @@ final class ResponseBatcher {
     }
 
     void recordEvent(long originTimestamp) {
-        if (originTimestamp < oldestTimestamp) {
-            oldestTimestamp = Math.max(0, originTimestamp);
+        if (originTimestamp < oldestTimestamp || timer == null) {
+            oldestTimestamp = Math.clamp(originTimestamp, 0, Scheduler.NEVER);
             if (timer != null) {
                 scheduleRelease();
             }
         }
-    }
-
-    /** Records that a check of the last release has found an update. */
-    void recordResponse() {
-        lastResponseMillis = lastReleaseMillis;
     }
 
     private void scheduleRelease() {
@@ -81,8 +79,8 @@ final class ResponseBatcher {
                 now,
                 Math.clamp(
                         oldestTimestamp - time.getWallMillis() + MAX_EVENT_AGE_MILLIS + now,
-                        lastResponseMillis + pollInterval.getMinResponseIntervalMillis(),
-                        lastResponseMillis + pollInterval.getMaxResponseIntervalMillis()));
+                        startMillis + pollInterval.getMinResponseIntervalMillis(),
+                        startMillis + pollInterval.getMaxResponseIntervalMillis()));
         if (timer != null) {
             if (timerMillis - dueMillis < TIMER_TOLERANCE_MILLIS) {
                 return;

@@ -77,6 +77,7 @@ final class SyncEndpoint {
         private final SyncUser user;
         private final SyncOptions options;
         private final long deadlineMillis;
+        private final long previousResponseMillis;
         private final boolean isLongPoll;
         private final Runnable batchedCheck = this::releaseCheck;
 
@@ -103,6 +104,7 @@ final class SyncEndpoint {
             this.options = options;
             this.token = token;
             deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
+            previousResponseMillis = user.lastResponseMillis;
             isLongPoll = timeoutMillis >= MIN_LONG_POLL_MILLIS;
         }
 
@@ -120,14 +122,14 @@ final class SyncEndpoint {
             if (!token.pendingRooms().isEmpty() && countBacklog() > MAX_LIVE_BACKLOG) {
                 queueBulkTask();
             }
-            batcher.addCheck(batchedCheck);
+            batcher.addCheck(batchedCheck, previousResponseMillis);
         }
 
-        /** Returns whether a room has changed, and the request's timeout leaves time to wait for other changes. */
+        /** Returns whether a room has changed, and the request should wait for further changes. */
         private boolean isBatched() {
             return !isImmediate()
                     && services.registry().getChangeLog().getLastNumber() > token.changeNumber()
-                    && batcher.releasesBefore(deadlineMillis);
+                    && batcher.holdsPoll(previousResponseMillis, deadlineMillis);
         }
 
         private void releaseCheck() {
@@ -150,7 +152,7 @@ final class SyncEndpoint {
             boolean waitsForBatch = !released && !closed && isBatched();
             released = false;
             if (waitsForBatch) {
-                batcher.addCheck(batchedCheck);
+                batcher.addCheck(batchedCheck, previousResponseMillis);
             } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
                 tryResponding(false);
             }
@@ -257,7 +259,7 @@ final class SyncEndpoint {
                 String tokenText = services.tokens().formatToken(token, viewer);
                 user.setIssuedToken(tokenText, token);
                 if (isLongPoll && !batch.isEmpty()) {
-                    batcher.recordResponse();
+                    user.lastResponseMillis = now;
                 }
                 close();
                 response.complete(batch.toResponse(tokenText));

@@ -49,6 +49,9 @@ final class SyncUser {
     /** The value of {@link SyncRegistry}'s invite version at which the user last had no remote invite. */
     int inviteFreeVersion = -1;
 
+    /** The monotonic time of the last response to a long poll that had an update. */
+    long lastResponseMillis = Long.MIN_VALUE;
+
     /** The requests that are neither answered nor disconnected. */
     int pollCount;
 

@@ -23,10 +23,8 @@ class ResponseBatcherTest implements TimeSource {
     private long nowMillis;
 
     @BeforeEach
-    void respondAtTimeZero() {
+    void freezeClock() {
         channel.freezeTime();
-        batcher.addCheck(batcher::recordResponse);
-        channel.runPendingTasks();
     }
 
     @ParameterizedTest
@@ -48,14 +46,12 @@ class ResponseBatcherTest implements TimeSource {
     }
 
     @Test
-    void releaseWithoutResponseDelaysNoLaterCheck() {
+    void holdsOnlyPollsWithARecentResponseAndADistantDeadline() {
         interval.recordSample(0.5, 0, false);
-        addCheck();
-        advanceClock(31);
-        batcher.recordEvent(getWallMillis());
-        addCheck();
-        channel.runPendingTasks();
-        assertThat(releaseTimes).containsExactly(30L, 31L);
+        assertThat(batcher.holdsPoll(-29, 1000)).isTrue();
+        assertThat(batcher.holdsPoll(-30, 1000)).isFalse();
+        assertThat(batcher.holdsPoll(Long.MIN_VALUE, 1000)).isFalse();
+        assertThat(batcher.holdsPoll(0, 30)).isFalse();
     }
 
     @Override
@@ -69,7 +65,7 @@ class ResponseBatcherTest implements TimeSource {
     }
 
     private void addCheck() {
-        batcher.addCheck(() -> releaseTimes.add(nowMillis));
+        batcher.addCheck(() -> releaseTimes.add(nowMillis), 0);
     }
 
     private void advanceClock(int millis) {
