@@ -40,8 +40,9 @@ final class Demotions {
         }
     }
 
+    /** Returns whether {@code peer} has ever been demoted in this room or in all rooms. */
     boolean wasDemoted(Peer peer) {
-        return roomDemotions.containsKey(peer);
+        return roomDemotions.containsKey(peer) || replica.findSharedDemotion(peer) != null;
     }
 
     boolean isDemoted(Peer peer, long now) {

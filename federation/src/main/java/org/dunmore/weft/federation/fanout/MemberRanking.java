@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,12 +20,19 @@ public final class MemberRanking {
     /** With all members near and reachable, each server has this many children. */
     private static final int FAN_OUT = 4;
 
+    private static final int MIN_LARGE_SITE_SIZE = 8;
+
     private final List<Peer> rankedMembers;
     private final Map<Peer, Integer> indexes = new HashMap<>();
     private final int ownIndex;
 
-    public MemberRanking(RoomId roomId, Peer self, List<Peer> members) {
+    /** {@code knownServers} are all servers of the directory, whose labels give the sizes of the sites. */
+    public MemberRanking(RoomId roomId, Peer self, List<Peer> members, Collection<Peer> knownServers) {
+        Map<String, Integer> siteSizes = new HashMap<>();
+        knownServers.forEach(server -> siteSizes.merge(server.getSiteLabel(), 1, Integer::sum));
+        siteSizes.remove("");
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
+                .thenComparingInt(peer -> getSizeClass(siteSizes.getOrDefault(peer.getSiteLabel(), 0)))
                 .thenComparingLong(peer -> computeRankKey(roomId, peer.getNameHash()))
                 .thenComparing(Peer::getName);
         rankedMembers = members.stream().sorted(order).toList();
@@ -70,6 +78,14 @@ public final class MemberRanking {
                         .thenComparingInt(index -> Math.abs(4 * (index - idealIndex) - 1)))
                 .map(rankedMembers::get)
                 .toList();
+    }
+
+    /**
+     * Returns a lower class for each doubling of {@code siteSize}. Large sites usually have the wide links, and a site that
+     * ranks last can choose among the links to all others.
+     */
+    private static int getSizeClass(int siteSize) {
+        return Integer.numberOfLeadingZeros(siteSize / MIN_LARGE_SITE_SIZE);
     }
 
     /** Servers that should not relay, and then those that cannot be dialed, rank last. */

@@ -16,9 +16,6 @@ final class NeighborSelector {
     private static final int NEIGHBOR_COUNT = 3;
     private static final int MAX_PARALLEL_PROBES = 4;
 
-    /** A peer that fails and recovers again and again prolongs a heal, but delays lazy links only for this long. */
-    private static final long MAX_HEAL_MILLIS = 120_000;
-
     private final RoomReplica replica;
     private final PeerManager peers;
     private final ConnectionPlanner planner;
@@ -88,8 +85,7 @@ final class NeighborSelector {
             }
         }
         distancesPending = probeCount > 0;
-        // In a heal, a room opens at most one new link over a WAN, because handshakes and announcements delay the gaps.
-        boolean keepsLinks = parent != null && peers.isHealing() && now - peers.getHealStartMillis() < MAX_HEAL_MILLIS;
+
         boolean orphaned = usable.stream().allMatch(peer -> demotions.isDemoted(peer, now));
         DialPriority parentPriority = getParentPriority();
         for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
@@ -97,31 +93,21 @@ final class NeighborSelector {
             boolean likelyParent = orphaned
                     ? topology.getRankInSite(candidate) < RoomTopology.GATEWAY_COUNT
                     : nearCount == 0 && candidate.getDistanceClass() == 0;
-            if (likelyParent || !keepsLinks || !candidate.isOverWan() || lazyPriority == DialPriority.FIRST_LAZY) {
+            if (likelyParent || topology.getRankInSite(candidate) < 2 * RoomTopology.GATEWAY_COUNT) {
                 planner.requestProbe(candidate, likelyParent ? parentPriority : lazyPriority);
             }
         }
 
+        boolean healing = peers.isHealing();
         usable.sort(Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
-                .thenComparing(peer -> keepsLinks && needsNewWanLink(peer, parent))
-                .thenComparing(peer -> keepsLinks && peer.isShared() && !peer.isConnected())
                 .thenComparingInt(topology::getRankInSite)
-                .thenComparingInt(this::getPathCost));
+                .thenComparing(demotions::wasDemoted)
+                .thenComparingInt(this::getPathCost)
+                // In a heal, working links are not exchanged for equal ones, whose handshakes would delay the gaps.
+                .thenComparing(peer -> healing && !peer.isConnected()));
         usableCandidates = usable;
-        List<Peer> selected = new ArrayList<>();
-        for (Peer peer : usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT))) {
-            if (!keepsLinks
-                    || !needsNewWanLink(peer, parent)
-                    || selected.stream().noneMatch(other -> other.isOverWan() && !other.equals(parent))) {
-                selected.add(peer);
-            }
-        }
-        neighbors = selected;
-    }
-
-    private boolean needsNewWanLink(Peer peer, @Nullable Peer parent) {
-        return peer.isOverWan() && !peer.equals(parent) && !(peer.isConnected() && neighbors.contains(peer));
+        neighbors = usable.subList(0, Math.min(usable.size(), NEIGHBOR_COUNT));
     }
 
     /** Requests the lazy links, which check {@code parent}. A server without one first dials its next parent. */

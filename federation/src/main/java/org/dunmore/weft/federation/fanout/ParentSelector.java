@@ -37,6 +37,11 @@ final class ParentSelector {
     private @Nullable Peer parent;
     private long parentSinceMillis;
 
+    /** A neighbor that has won a trial, and how many events the parent had delivered by then. */
+    private @Nullable Peer challenger;
+
+    private long parentEventCount;
+
     ParentSelector(
             String serverName, PeerManager peers, RoomReplica replica, RoomTopology topology, Demotions demotions) {
         this.serverName = serverName;
@@ -55,6 +60,11 @@ final class ParentSelector {
             parent = null;
         }
 
+        if (lastSilentParent != null && lastSilentParent.isUnreachable()) {
+            // It was cut off, which says nothing about it as a relay.
+            lastSilentParent = null;
+        }
+        replaceParentIfLate(now);
         boolean silent = isParentSilent(now);
         selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent()), now);
         Peer successor = parent == null
@@ -75,7 +85,9 @@ final class ParentSelector {
             return search.getNextPollMillis(now);
         }
         search.endSearch();
-        return selector.isSettled(parent) ? Scheduler.NEVER : now + ConnectionPlanner.LEASE_MILLIS / 2;
+        return selector.isSettled(parent) && challenger == null
+                ? Scheduler.NEVER
+                : now + ConnectionPlanner.LEASE_MILLIS / 2;
     }
 
     void clearParent() {
@@ -89,16 +101,29 @@ final class ParentSelector {
         return selector.getNeighbors().contains(peer) ? LinkMode.LAZY : LinkMode.NONE;
     }
 
-    /** Demotes the parent in favor of {@code winner}, which has delivered events that the parent had not. */
-    void replaceLateParent(Peer winner, long now) {
-        if (parent != null
-                && isUsable(winner)
-                && !demotions.isDemoted(winner, now)
-                && !demotions.isDemoted(parent, now)
-                && now - parentSinceMillis > parent.getPeriodMillis()) {
+    /** Records that {@code winner} has delivered events that the parent had not. */
+    void recordLateParent(Peer winner) {
+        if (parent != null) {
+            challenger = winner;
+            parentEventCount = parent.getDeliveredEventCount();
+            replica.wakeNow();
+        }
+    }
+
+    /** A new parent has one period in which to deliver an event, before a challenger replaces it. */
+    private void replaceParentIfLate(long now) {
+        Peer winner = challenger;
+        if (parent == null || winner == null) {
+            return;
+        }
+        if (now - parentSinceMillis <= parent.getPeriodMillis()) {
+            challenger = parent.getDeliveredEventCount() == parentEventCount ? winner : null;
+            return;
+        }
+        challenger = null;
+        if (!demotions.isDemoted(winner, now) && isUsable(winner) && !demotions.isDemoted(parent, now)) {
             demotions.demoteInAllRooms(parent, now);
             setParent(winner, now);
-            replica.wakeNow();
         }
     }
 
@@ -171,10 +196,14 @@ final class ParentSelector {
                 && !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                 && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
-        if (!preferred.isShared()) {
-            return demotions.wasDemoted(preferred) ? idle && current.isShared() : idle || current.isShared();
+        // A parent that has failed before regains its position only to save an edge between sites.
+        boolean savesEdge = current.isShared() && !preferred.isShared();
+        if (demotions.wasDemoted(preferred)) {
+            return savesEdge && idle;
         }
-
+        if (!preferred.isShared()) {
+            return savesEdge || (idle && !preferred.equals(lastSilentParent));
+        }
         return idle
                 && (selector.getPathCost(preferred) < selector.getPathCost(current)
                         || topology.getRankInSite(preferred) < topology.getRankInSite(current));
@@ -184,6 +213,7 @@ final class ParentSelector {
         LOG.debug(
                 "{}: the parent in {} is now {}", serverName, replica.getRoom().getId(), peer.getName());
         parent = peer;
+        challenger = null;
         parentSinceMillis = now;
         topology.markStale();
     }

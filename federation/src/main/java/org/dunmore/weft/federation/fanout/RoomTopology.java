@@ -38,7 +38,7 @@ final class RoomTopology {
         this.directory = directory;
         this.self = self;
         this.demotions = demotions;
-        ranking = new MemberRanking(replica.getRoom().getId(), self, members);
+        ranking = new MemberRanking(replica.getRoom().getId(), self, members, List.of());
     }
 
     /** Records that a member's reachability, distance or demotion has changed. */
@@ -50,7 +50,7 @@ final class RoomTopology {
         if (!members.equals(replica.getMembers()) || directoryVersion != directory.getVersion()) {
             members = replica.getMembers();
             directoryVersion = directory.getVersion();
-            ranking = new MemberRanking(replica.getRoom().getId(), self, members);
+            ranking = new MemberRanking(replica.getRoom().getId(), self, members, directory.getPeers());
             idealParentIndex = -1;
         } else if (now - updatedMillis < MAX_AGE_MILLIS) {
             return;

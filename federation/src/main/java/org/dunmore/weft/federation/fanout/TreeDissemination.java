@@ -152,7 +152,7 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public void recordLateTree(Peer winner) {
         if (selector.getLinkMode(winner) == LinkMode.LAZY || winner.equals(healCheck.getTarget())) {
-            selector.replaceLateParent(winner, scheduler.getNow());
+            selector.recordLateParent(winner);
         }
         if (winner.isShared()
                 && topology.mayLinkToOtherSites()

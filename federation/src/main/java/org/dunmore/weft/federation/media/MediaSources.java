@@ -47,7 +47,8 @@ final class MediaSources {
                 self,
                 replica.getMembers().stream()
                         .filter(peer -> !unreachableNames.contains(peer.getName()))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     static boolean isNear(Peer peer) {

@@ -127,7 +127,7 @@ public final class RoomLink {
         sender.removalNotice.examineTips(connection);
         sender.wakeOutbound();
         long nextMillis = Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));
-        if (state.getOwnMode() == LinkMode.EAGER) {
+        if (state.getOwnMode() == LinkMode.EAGER && !subscription.reportsGap()) {
             nextMillis = Math.min(nextMillis, silenceProbe.updateProbe(connection, now));
         }
         return Math.min(nextMillis, sender.getDelayedStartMillis(now));

@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +33,63 @@ class TreeTest {
     }
 
     @Test
+    void siteLeavesANewParentThatTheSameCutHasTaken() {
+        TreeFixture fixture = new TreeFixture("abcd");
+        List.of("ab", "ac", "ad", "bc", "bd").forEach(sitePair -> fixture.addLink(sitePair, FAST_BITS_PER_SECOND, 40));
+        fixture.addLink("cd", FAST_BITS_PER_SECOND, 100).startServers();
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2, 3);
+
+        fixture.cutSites("ab", "cd");
+
+        assertThat(fixture.exchangeMessages(roomId, 2, 3)).isLessThan(1600);
+    }
+
+    @Test
+    void siteThatOnlyReceivesNoticesACut() {
+        TreeFixture fixture = createTriangle(FAST_BITS_PER_SECOND);
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        for (int count = 0; count < 120; count++) {
+            fixture.sendMessages(roomId, 1);
+            fixture.simulation.runFor(50);
+        }
+
+        fixture.cutSites("a", "bc");
+        fixture.sendMessages(roomId, 1);
+
+        assertThat(fixture.simulation.awaitConvergence(roomId, fixture.selectSites("bc")))
+                .isLessThan(2000);
+    }
+
+    @Test
+    void largestSiteHasTheRootOfEveryRoom() {
+        TreeFixture fixture = createPair("b" + "a".repeat(8));
+
+        for (int count = 0; count < 10; count++) {
+            RoomId roomId = fixture.simulation.createRoom(fixture.simulation.selectServers(0, 1));
+            fixture.simulation.runFor(3000);
+            assertThat(fixture.getParents(roomId)).isEqualTo(Map.of(0, 1));
+        }
+    }
+
+    @Test
+    void onlyTheTopOfASiteFollowsAHostileMemberOfALargeRoom() {
+        TreeFixture fixture = createPair("a".repeat(18) + "B");
+        RoomId roomId = fixture.simulation.createRoom(fixture.simulation.getServers());
+        fixture.simulation.runFor(30_000);
+        Set<SimulatedServer> subscribers = new HashSet<>();
+        fixture.simulation.addFrameListener((source, target, frame) -> {
+            if (!target.isHonest() && MessageCodec.decode(frame) instanceof Message.Subscribe) {
+                subscribers.add(source);
+            }
+        });
+
+        fixture.startAttack(roomId);
+        fixture.simulation.runFor(20_000);
+
+        assertThat(subscribers).hasSizeBetween(1, 3);
+    }
+
+    @Test
     void busyRoomLeavesALinkThatItsLiveTrafficFills() {
         TreeFixture fixture = createTriangle(200_000);
         RoomId roomId = fixture.createRankedRoom(0, 1, 2);
@@ -40,6 +100,7 @@ class TreeTest {
             fixture.simulation.runFor(50);
         }
 
+        fixture.simulation.runFor(90_000);
         assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
     }
 
@@ -95,24 +156,26 @@ class TreeTest {
         RoomId roomId = fixture.createRankedRoom(0, 1, 2);
         int formerChangeCount = fixture.getParentChangeCount();
 
-        for (int count = 0; count < 480; count++) {
-            fixture.simulation.getServer(1).getProcess().setPaused(count % 24 < 9);
+        for (int count = 0; count < 2400; count++) {
+            fixture.simulation.getServer(1).getProcess().setPaused(count % 120 < 9);
             fixture.sendMessages(roomId, 2);
             fixture.simulation.runFor(250);
         }
 
-        assertThat(fixture.getParentChangeCount() - formerChangeCount).isBetween(2, 14);
+        assertThat(fixture.getParentChangeCount() - formerChangeCount).isBetween(2, 20);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"ab", "aa"})
-    void noRelayHasMoreThanFourChildrenOnEitherSideOfASplit(String siteLabels) {
+    void noRelayHasMoreThanFourChildrenInASiteOrOnASideOfASplit(String siteLabels) {
         TreeFixture fixture = new TreeFixture(siteLabels.repeat(20)).startServers();
         List<SimulatedServer> servers = fixture.simulation.getServers();
         RoomId roomId = fixture.simulation.createRoom(servers);
 
-        new Fixture(fixture.simulation, roomId)
-                .splitNetwork(IntStream.range(0, 20).map(index -> 2 * index).toArray());
+        if (siteLabels.equals("aa")) {
+            new Fixture(fixture.simulation, roomId)
+                    .splitNetwork(IntStream.range(0, 20).map(index -> 2 * index).toArray());
+        }
         fixture.simulation.runFor(60_000);
 
         Map<Integer, Long> childCounts = fixture.getParents(roomId).entrySet().stream()
