@@ -15,4 +15,7 @@ by arithmetic, 12 kbit/s for each contact. The gap stalled, connections timed ou
 
 Rows three to five lack the rule that keeps a parent whose stream has not caught up. They treated symptoms, because I first looked only at established sockets, and were dropped.
 
+The rule is now in `DialPolicy`, where it also covers parents, and holds after every connection to the site has closed.
+`UpkeepBudgetTest.retriesOfAContactDoNotOverlapOnceItsSiteWasReached` is its regression test.
+
 **Open.** `RoomFetcher` seems to count the source of an earlier gap as silent although nothing pings it: some trials start 1 to 2 s after a heal.
