@@ -68,7 +68,9 @@ final class BridgeFinder {
         }
         // If a gap is arriving, another server has found a source for this side.
         if (bridge != null && (bridge.isConnected() || now - replica.getLastBulkMillis() >= BRIDGE_MILLIS)) {
-            planner.requestConnection(bridge, isPresent(bridge) ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
+            // On a full link the tree's own handshakes are paced, and a bridge would only delay them.
+            boolean optional = !bridge.isSoleContact() && (isPresent(bridge) || planner.isLinkFull(bridge));
+            planner.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
         }
         return Math.min(nextMillis, now + RENEWAL_MILLIS);
     }

@@ -113,6 +113,11 @@ public final class ConnectionPlanner {
                 && scheduler.getNow() - uplink.getHealStartMillis() < DialPolicy.GAP_YIELD_MILLIS;
     }
 
+    /** Returns whether a heal has filled the link to {@code peer}, so that even urgent handshakes are paced. */
+    public boolean isLinkFull(Peer peer) {
+        return peer.isOverWan() && uplink.isSlowLinkFull(peer, scheduler.getNow());
+    }
+
     Dialer getDialer() {
         return dialer;
     }

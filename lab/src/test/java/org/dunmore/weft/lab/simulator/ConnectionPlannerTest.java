@@ -88,7 +88,7 @@ class ConnectionPlannerTest {
         long connectMillis =
                 fixture.simulation().runUntil(() -> sites.countHandshakes() > formerCount, 4000, () -> "no handshake");
 
-        assertThat(connectMillis + fixture.awaitEvent(12, eventId)).isLessThan(25_000);
+        assertThat(connectMillis + fixture.awaitEvent(12, eventId)).isLessThan(8000);
     }
 
     @Test
@@ -104,6 +104,26 @@ class ConnectionPlannerTest {
         sites.sendMessages(12);
 
         assertThat(network.countDials(sites.west, sites.east) - formerCount).isLessThan(40);
+    }
+
+    /** Without an event or a ping, a connection over a WAN would seem to work for 15 s or more. */
+    @Test
+    void quietConnectionsArePingedWhenTheirMemberLeavesTheTree() {
+        TwoSites sites = TwoSites.createSites(6, 600);
+        sites.sendMessages(60);
+        SimulatedServer member = sites.east.getLast();
+        Set<SimulatedServer> pingSenders = new HashSet<>();
+        sites.fixture.simulation().addFrameListener((source, target, frame) -> {
+            if (target.equals(member) && MessageCodec.decode(frame) instanceof Message.Ping) {
+                pingSenders.add(source);
+            }
+        });
+
+        sites.fixture.getNetwork().cutGroups(sites.west, List.of(member));
+        member.kill();
+        sites.fixture.simulation().runFor(1000);
+
+        assertThat(sites.west).filteredOn(pingSenders::contains).hasSizeGreaterThan(3);
     }
 
     @Test
