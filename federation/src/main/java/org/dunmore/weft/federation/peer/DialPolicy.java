@@ -177,12 +177,11 @@ final class DialPolicy {
         return switch (priority) {
             case GAP -> new Cost(Share.URGENT_RETRY, peer.isOverWan() ? bytes : activeBytes, 0, false);
             case REQUIRED -> createCost(Share.URGENT_RETRY, bytes, peer, now);
-            // A relay reports a route when it has one, so a repeated dial through relays sends nothing.
             case FIRST_LAZY, LAZY, SEARCH ->
                 new Cost(
                         Share.SEARCH_RETRY,
                         peer.isOverWan() ? activeBytes : bytes,
-                        peer.getAddresses().isEmpty() ? 0 : getSiteBytes(bytes, peer),
+                        getSiteBytes(bytes, peer),
                         uplink.isSiteSaturated(peer, now));
         };
     }

@@ -43,6 +43,15 @@ class SoleContactsTest implements SoleContacts.Listener {
     }
 
     @Test
+    void dialOfAWitnessOutlastsADelayedAnswer() {
+        contact.recordRoundTrip(1500, ANSWER_MILLIS);
+
+        soleContacts.startCheck(contact, sitePeers, ANSWER_MILLIS);
+
+        assertThat(soleContacts.getWitnessTimeoutMillis(sitePeers.getFirst())).isGreaterThan(1500);
+    }
+
+    @Test
     void serverOfASmallSiteWaitsForTheTree() {
         assertThat(measureConfirmation(600, sitePeers.subList(0, 1))).isBetween(3000L, 4000L);
     }

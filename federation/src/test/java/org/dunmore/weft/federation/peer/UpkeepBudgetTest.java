@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private final Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
     private final List<Peer> peers = createPeers("east", 100, 600);
+    private final SequencedSet<Long> openDialIds = new LinkedHashSet<>();
     private final SiteMap sites = new SiteMap("self");
     private final UplinkMonitor uplink = new UplinkMonitor(peers, () -> lastBulkMillis);
     private final ConnectionPlanner planner =
@@ -237,6 +240,54 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
                 .hasSameElementsAs(peers.get(2).getAddresses());
     }
 
+    @Test
+    void dialOfAnOverloadedSiteOutlastsItsQueue() {
+        uplink.recordRecovery(now);
+        peers.getFirst().recordRoundTrip(8000, now);
+        planner.requestProbe(peers.get(1), DialPriority.REQUIRED);
+
+        collectDials(12_000, () -> {});
+
+        assertThat(openDialIds).hasSize(1);
+    }
+
+    @Test
+    void urgentDialsOfReachablePeersHaveARateLimit() {
+        assertThat(collectDials(500, () -> peers.forEach(peer -> planner.requestProbe(peer, DialPriority.REQUIRED))))
+                .hasSizeBetween(60, 76);
+    }
+
+    @Test
+    void peerIsNotRedialedAtTheMomentOfItsDisconnection() {
+        planner.recordDisconnected(peers.getFirst());
+        planner.requestConnection(peers.getFirst(), DialPriority.REQUIRED);
+
+        assertThat(collectDials(100, () -> {})).isEmpty();
+        assertThat(collectDials(120, () -> {})).hasSize(1);
+    }
+
+    @Test
+    void answeredProbeStaysOpenWhileItsSiteIsChecked() {
+        peers.getFirst().recordFailure(now, now);
+        planner.requestProbe(peers.getFirst(), DialPriority.SEARCH);
+        collectDials(600, () -> {});
+        planner.getDialer().handleDialed(openDialIds.getFirst(), 600);
+
+        collectDials(800, () -> {});
+
+        assertThat(openDialIds).hasSize(1);
+    }
+
+    @Test
+    void secondRecoveryOfASiteEndsItsSoleContact() {
+        peers.getFirst().soleContact = true;
+        peers.get(1).recordFailure(now, now);
+
+        planner.recordConnected(peers.get(1));
+
+        assertThat(peers.getFirst().isSoleContact()).isFalse();
+    }
+
     /** Runs {@code requests} each second for {@code durationMillis}, and returns the dialed addresses. */
     private List<String> collectDials(long durationMillis, Runnable requests) {
         List<String> addresses = new ArrayList<>();
@@ -248,6 +299,9 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
             for (Effect effect : scheduler.drainEffects()) {
                 if (effect instanceof Effect.Dial dial) {
                     addresses.add(dial.address());
+                    openDialIds.add(dial.connectionId());
+                } else if (effect instanceof Effect.Close close) {
+                    openDialIds.remove(close.connectionId());
                 }
             }
         }

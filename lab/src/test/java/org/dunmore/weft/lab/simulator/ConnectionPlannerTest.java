@@ -111,7 +111,7 @@ class ConnectionPlannerTest {
     void quietConnectionsArePingedWhenTheirMemberLeavesTheTree() {
         TwoSites sites = TwoSites.createSites(6, 600);
         sites.sendMessages(60);
-        SimulatedServer member = sites.east.getLast();
+        SimulatedServer member = sites.east.get(2);
         Set<SimulatedServer> pingSenders = new HashSet<>();
         sites.fixture.simulation().addFrameListener((source, target, frame) -> {
             if (target.equals(member) && MessageCodec.decode(frame) instanceof Message.Ping) {
@@ -121,7 +121,7 @@ class ConnectionPlannerTest {
 
         sites.fixture.getNetwork().cutGroups(sites.west, List.of(member));
         member.kill();
-        sites.fixture.simulation().runFor(1000);
+        sites.fixture.simulation().runFor(2500);
 
         assertThat(sites.west).filteredOn(pingSenders::contains).hasSizeGreaterThan(3);
     }

@@ -1,0 +1,62 @@
+package org.dunmore.weft.federation.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Test;
+
+/** The deadlines of a connection whose peer is 600 ms away and silent. */
+class LivenessTest implements TimeSource, Liveness.Listener {
+    private long now;
+
+    @Test
+    void pingIsOverdueWithoutTheAcknowledgementDelay() {
+        assertThat(measureOverdueMillis(new Message.Ping(), 0)).isEqualTo(900);
+        assertThat(measureOverdueMillis(new Message.Hello(List.of(), ""), 0)).isEqualTo(1600);
+    }
+
+    @Test
+    void serverReadsItsSocketsAfterAStallBeforeAResponseIsOverdue() {
+        assertThat(measureOverdueMillis(new Message.Ping(), 2000)).isBetween(2800L, 2900L);
+    }
+
+    private long measureOverdueMillis(Message message, long stallMillis) {
+        long startMillis = now;
+        Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
+        PathEstimator path = new PathEstimator();
+        path.recordRoundTrip(600, false, now);
+        Liveness liveness = new Liveness(scheduler, path, new ResponseTimeout(path, 0, now), this);
+        liveness.recordSent(message);
+        now += stallMillis;
+        while (!liveness.isOverdue()) {
+            now += 10;
+            scheduler.runDueTimers();
+        }
+        return now - startMillis;
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return now;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return now;
+    }
+
+    @Override
+    public void onAcknowledgementDue() {}
+
+    @Override
+    public void onOverdueChanged() {}
+
+    @Override
+    public void onTimeout(long silenceMillis) {
+        throw new AssertionError("timeout after " + silenceMillis + " ms, before the response was overdue");
+    }
+}
