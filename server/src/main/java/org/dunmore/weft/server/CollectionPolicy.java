@@ -47,8 +47,12 @@ final class CollectionPolicy {
         if (nowNanos - catchUpEndNanos < 0) {
             return totalBytes > Math.max(acceptedTotalBytes, catchUpTotalBytes);
         }
+        // A pause delays every message that this server relays, so a heap with space for a gap is left alone.
+        boolean hasSpaceForGap = retainedBytes < totalBytes / 2;
         return totalBytes > acceptedTotalBytes
-                || (retainedBytes - liveBytes >= MIN_RECLAIMABLE_BYTES && nowNanos - earliestNanos >= 0);
+                || (!hasSpaceForGap
+                        && retainedBytes - liveBytes >= MIN_RECLAIMABLE_BYTES
+                        && nowNanos - earliestNanos >= 0);
     }
 
     /** Postpones collections. The caller repeats it several times a second while a gap arrives. */

@@ -57,6 +57,13 @@ class CollectionPolicyTest {
     }
 
     @Test
+    void halfEmptyHeapIsNotCollectedEarly() {
+        sampleYoungCollection(49 * MIB, PAUSE_NANOS);
+        assertThat(policy.isCollectionDue(TOTAL_BYTES, 55 * MIB, EARLIEST_NANOS))
+                .isFalse();
+    }
+
+    @Test
     void garbageInEdenCausesNoCollection() {
         sampleYoungCollection(35 * MIB, PAUSE_NANOS);
         assertThat(policy.isCollectionDue(TOTAL_BYTES, 60 * MIB, 10 * EARLIEST_NANOS))
