@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.timeline;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.http.MatrixException;
@@ -29,6 +30,8 @@ final class SyncEndpoint {
 
     private static final long BUSY_RETRY_MILLIS = 1000;
 
+    private static final List<String> PRESENCE_STATES = List.of("offline", "online", "unavailable");
+
     private final TimelineServices services;
     private final Cache<SyncOptions.Parameters, SyncOptions> optionsCache = SyncOptions.createCache();
     private final ResponseBatcher batcher;
@@ -43,6 +46,11 @@ final class SyncEndpoint {
 
     CompletableFuture<Response> getSync(Request request) {
         Viewer viewer = services.userData().authenticateRequest(request);
+        String presence = request.findQueryParameter("set_presence");
+        if (presence != null && !PRESENCE_STATES.contains(presence)) {
+            throw MatrixException.createInvalidParameterError(
+                    "query parameter set_presence must be one of " + PRESENCE_STATES);
+        }
         SyncUser user = services.registry().getUser(viewer.userId());
         if (user.pollCount >= MAX_POLLS_PER_USER) {
             throw MatrixException.createLimitExceededError(

@@ -414,6 +414,7 @@ class SyncTest extends TwoServerRoom {
                 "filter={",
                 "timeout=-1",
                 "full_state=1",
+                "set_presence=busy",
                 TestUser.encodeFilter("{'room':{'rooms':7}}"))) {
             alice.get("/sync?" + query).assertError(400, "M_INVALID_PARAM");
         }
