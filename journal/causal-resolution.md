@@ -36,6 +36,26 @@ a ban and a fork for which v2.1 drops it; that event is then the whole frontier.
 So a frontier with a legacy event is resolved from its whole past. The price is that an upgrade also restores what old heals undid.
 Rejected on paper: a checkpoint event from each server at its upgrade, which makes a frontier of 400 elements.
 
+## Faults that more seeds found
+
+`StateGraphPropertyTest` ran 150 seeds. Seed 2318 failed, and 40 more up to 40,000. Deleting events and parents while the failure
+remained reduced them to about ten events. There were two causes, and reading the rule with them in mind gave a third.
+
+| Case | Cause | Change |
+|---|---|---|
+| A user leaves, v2.1 undoes it, and the user leaves again or sets the topic. The full replay restores the first leave and cancels the later event (38 seeds) | The property was wrong. With a ban instead of the leave, it required that a banned user's change survives. No merge is involved: the upgrade of a single tip does the same | The property exempts an event only if one combination of its ancestors forbids it, and asserts that this starts at a legacy event. It now also covers upgrades of a single tip |
+| A user joins, v2.1 undoes it, and the user joins again while the room is closed concurrently. The full replay keeps both. A later merge replays only the second join, rejects it, and finds nothing in its lineage (seeds 2332, 6067, 9539) | The rule was wrong: a legacy event's lineage and auth events omit what the full replay restored | A replay that rejects a legacy event is repeated with the whole past |
+| A user who is lowered from 100 to 50 concurrently bans a user of level 75, and then sends power levels equal to the demotion. The ban stays | The rule was wrong: the copy is valid and replayed last, and the ban reads its lineage, which lacks the demotion. The attack test had only demotions to 0 | The sender of power levels must be allowed to revert what they remove from the lineage |
+
+Rejected on paper for the third case:
+
+- Reading the last written non-descendant instead of the lineage. Once the copy is unconflicted, the demotion is in no replay, and the ban can be offered again.
+- Rejecting power levels whose sender was demoted. A second user of the same server can send the copy.
+
+Both corrections change states, and so verdicts that are stored with format 2. A third event format that selects them was built, and dropped:
+no release has written format 2, and its faulty rule would have stayed for good. Data of a development build keeps the verdicts that it stored.
+The attack test, now with partial demotions too, then won 0 of 200,000.
+
 ## Cost
 
 CPU ms on a shared 32-core machine at load 9 to 16; differences under 30% are noise. `StateBenchmark`, three runs:

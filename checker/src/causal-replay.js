@@ -26,6 +26,8 @@ export class CausalReplay {
   #partialState = new Map();
   /** By key index, the ancestors of the events written to it. @type {Map<number, StateEvent["ancestors"]>} */
   #writtenPasts = new Map();
+  /** Whether a legacy event was rejected, even provisionally. */
+  rejectedLegacyEvent = false;
 
   /**
    * @param {import("./state.js").StateEventTable} table @param {import("./authorization.js").AuthorizationRules} rules
@@ -104,7 +106,8 @@ export class CausalReplay {
   #replayEvent(event, isFinal) {
     const isAccepted =
       this.getUnconflicted(event.keyIndex) === event ||
-      this.rules.authorizeEvent(event, (type, stateKey) => this.#readKey(event, type, stateKey)?.content);
+      (this.#authorizeEvent(event, event.content) && !this.#discardsProtectedLevels(event));
+    this.rejectedLegacyEvent ||= !isAccepted && event.isLegacy;
     if (!isAccepted) this.#rejected.add(event);
     if (isFinal) this.#decided.add(event);
     const writtenPast = this.#writtenPasts.get(event.keyIndex);
@@ -112,6 +115,22 @@ export class CausalReplay {
       this.#partialState.set(event.keyIndex, event);
       this.#writtenPasts.set(event.keyIndex, uniteBits(writtenPast, event.ancestors));
     }
+  }
+
+  /** @param {StateEvent} event @param {StateEvent["content"]} content */
+  #authorizeEvent(event, content) {
+    return this.rules.authorizeEvent(
+      { ...event, content },
+      (type, stateKey) => this.#readKey(event, type, stateKey)?.content,
+    );
+  }
+
+  /** Whether the sender may not restore the last power levels that `event` shares with those it reads. @param {StateEvent} event */
+  #discardsProtectedLevels(event) {
+    if (event.keyIndex !== this.table.getKeyIndex(POWER_LEVELS, "")) return false;
+    const shared = this.#readKey(event, POWER_LEVELS, "")?.skipLineage((other) => !event.hasInLineage(other));
+    // The rules cache a verdict by the identity of the content, so another sender needs a copy.
+    return shared !== undefined && !this.#authorizeEvent(event, { ...shared.content });
   }
 
   /** @param {StateEvent} event @param {string} type @param {string} stateKey */

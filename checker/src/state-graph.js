@@ -104,7 +104,9 @@ export class StateGraph {
       frontier.state = this.table.updateState(root.stateAfter, changes);
     } else if (frontier.state === undefined) {
       const states = frontier.events.map((event) => event.stateAfter);
-      frontier.state = resolveStates(this.table, rules, states, frontier.isLegacy);
+      frontier.state = resolveStates(this.table, rules, states, frontier.isLegacy, () =>
+        this.listHistory(frontier).slice(1),
+      );
       this.resolutionCount++;
     }
     return frontier.state;

@@ -121,8 +121,11 @@ function replayLegacyEvents(table, rules, events, isInAnyAuthChain) {
   return partialState;
 }
 
-/** @param {StateEventTable} table @param {AuthorizationRules} rules @param {State[]} states At least one. @param {boolean} isLegacy */
-export function resolveStates(table, rules, states, isLegacy) {
+/**
+ * @param {StateEventTable} table @param {AuthorizationRules} rules @param {State[]} states At least one. @param {boolean} isLegacy
+ * @param {() => StateEvent[]} listHistory Returns the accepted state events of the past, without the root.
+ */
+export function resolveStates(table, rules, states, isLegacy, listHistory) {
   const base = states[states.length - 1];
   const { conflictedKeys, conflictedEvents, authDifference } = findDifferences(table, states);
   /** @param {StateEvent} event */
@@ -133,9 +136,14 @@ export function resolveStates(table, rules, states, isLegacy) {
 
   /** @param {number} keyIndex */
   const getUnconflicted = (keyIndex) => (conflictedKeys.has(keyIndex) ? undefined : table.getEvent(base, keyIndex));
-  const partialState = isLegacy
-    ? replayLegacyEvents(table, rules, fullSet.events, isInAnyAuthChain)
-    : new CausalReplay(table, rules, fullSet.events, getUnconflicted).replayEvents();
+  const replayCausally = () => {
+    const replay = new CausalReplay(table, rules, fullSet.events, getUnconflicted);
+    const result = replay.replayEvents();
+    return replay.rejectedLegacyEvent
+      ? new CausalReplay(table, rules, listHistory(), getUnconflicted).replayEvents()
+      : result;
+  };
+  const partialState = isLegacy ? replayLegacyEvents(table, rules, fullSet.events, isInAnyAuthChain) : replayCausally();
 
   /** @type {Map<number, number>} */
   const changes = new Map();

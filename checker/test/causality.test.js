@@ -42,7 +42,7 @@ function countUndoneChanges(seed, format, mergeFormat) {
   }
   addEvent(CREATOR, "m.room.name", "", {}, pickItem(frontiers.slice(2)));
   const merged = graph.getFrontierBefore(graph.mergeFrontiers(frontiers.slice(-2)), mergeFormat);
-  return findUndoneChanges(graph.table, graph.listHistory(merged), graph.getState(merged)).length;
+  return findUndoneChanges(graph, merged).length;
 }
 
 const listFailingSeeds = (format, mergeFormat) =>
@@ -57,4 +57,45 @@ test("the check finds changes that legacy resolution undoes", () => {
 test("causal resolution undoes no uncontested change of either format", () => {
   assert.deepEqual(listFailingSeeds(1, 2), []);
   assert.deepEqual(listFailingSeeds(2, 2), []);
+});
+
+/** Returns the frontier of a public room, and functions that add an event after merged frontiers. */
+function createRoom(initialFormat) {
+  const graph = new StateGraph();
+  let timestamp = 0;
+  const room = { format: initialFormat };
+  room.mergeFrontiers = (parents) => graph.getFrontierBefore(graph.mergeFrontiers(parents), room.format);
+  room.addEvent = (parents, sender, type, stateKey, content) => {
+    const fields = { id: String(++timestamp), format: room.format, timestamp, sender, type, stateKey };
+    return graph.applyEvent({ ...fields, content: JSON.stringify(content) }, room.mergeFrontiers(parents));
+  };
+  room.addJoin = (parents, user) => room.addEvent(parents, user, MEMBER, user, { membership: "join" });
+  room.setJoinRule = (parents, rule) => room.addEvent(parents, CREATOR, JOIN_RULES, "", { join_rule: rule });
+  room.getMembership = (parents, user) =>
+    graph.getStateEvent(room.mergeFrontiers(parents), MEMBER, user)?.content.membership;
+  room.base = room.setJoinRule([room.addJoin([room.addEvent([], CREATOR, CREATE, "", {})], CREATOR)], "public");
+  return room;
+}
+
+test("a demoted user who repeats the demotion keeps no concurrent ban", () => {
+  const [moderator, user] = USERS;
+  const room = createRoom(2);
+  const setLevel = (parent, sender, level) =>
+    room.addEvent([parent], sender, POWER_LEVELS, "", { users: { [moderator]: level, [user]: 75 } });
+  const base = setLevel(room.addJoin([room.addJoin([room.base], moderator)], user), CREATOR, 100);
+  const banned = room.addEvent([base], moderator, MEMBER, user, { membership: "ban" });
+  assert.equal(room.getMembership([setLevel(base, CREATOR, 50), setLevel(banned, moderator, 50)], user), "join");
+});
+
+test("a restored join stays although the lineage of a legacy join omits it", () => {
+  const [user] = USERS;
+  const room = createRoom(1);
+  const setTopic = (parents) => room.addEvent(parents, CREATOR, "m.room.topic", "", {});
+  const sides = [room.setJoinRule([room.addJoin([room.base], user)], "invite"), setTopic([room.base])];
+  assert.equal(room.getMembership(sides, user), undefined);
+  const reopened = room.setJoinRule(sides, "public");
+  const rejoined = room.addJoin([reopened], user);
+  room.format = 2;
+  const closed = setTopic([rejoined, room.setJoinRule([reopened], "invite")]);
+  assert.equal(room.getMembership([closed, room.addJoin([rejoined], user)], user), "join");
 });

@@ -177,6 +177,11 @@ public final class PowerLevels {
         return level == ABSENT ? defaultLevel : level;
     }
 
+    /** Returns whether rules 10.5 to 10.10 permit {@code sender} to replace these levels with {@code next}. */
+    public boolean permitsChange(PowerLevels next, StateKey sender) {
+        return findChangeViolation(next, sender) == null;
+    }
+
     /** Applies rules 10.5 to 10.10 to the replacement of these levels with {@code next} by {@code sender}. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable

@@ -44,6 +44,8 @@ final class CausalReplay {
     /** The latest power levels event that the input states share. It is read until another is written. */
     private int commonLevels;
 
+    private boolean rejectedLegacyEvent;
+
     /** @param affectsPower whether another power event may read the key of {@code event} */
     private record QueueEntry(StateEvent event, boolean affectsPower, long rank, int deferralCount, long timestamp)
             implements Comparable<QueueEntry> {
@@ -75,6 +77,7 @@ final class CausalReplay {
 
     /** Builds the partial state of {@link #conflicts}. */
     void replayEvents() {
+        rejectedLegacyEvent = false;
         IntArrayList levelsEvents = conflicts.listEvents(StateKeyTable.POWER_LEVELS_INDEX);
         commonLevels = findCommonLevels(levelsEvents);
         conflictedLevels.summarizeEvents(commonLevels, levelsEvents);
@@ -91,6 +94,11 @@ final class CausalReplay {
             visitEvent(event.index, false);
         }
         writtenEvents.releasePasts();
+    }
+
+    /** Returns whether the last replay marked a legacy event as rejected, even provisionally. */
+    boolean hasRejectedLegacyEvent() {
+        return rejectedLegacyEvent;
     }
 
     private int findCommonLevels(IntArrayList levelsEvents) {
@@ -170,8 +178,9 @@ final class CausalReplay {
         int keyIndex = graph.getKeyIndex(index);
         if (!conflicts.hasFlag(index, DECIDED)) {
             boolean isFinal = !isPowerPhase || event.change.isPowerEvent();
-            boolean isAccepted =
-                    graph.isAuthorized(event, authSelector) || conflicts.getUnconflictedEvent(keyIndex) == index;
+            boolean isAccepted = (graph.isAuthorized(event, authSelector) && !discardsProtectedLevels(event))
+                    || conflicts.getUnconflictedEvent(keyIndex) == index;
+            rejectedLegacyEvent |= !isAccepted && event.isLegacy;
             conflicts.flags[index] |= (byte) ((isFinal ? DECIDED : 0) | (isAccepted ? 0 : REJECTED));
             if (isFinal
                     && isAccepted
@@ -187,6 +196,25 @@ final class CausalReplay {
                 pushIfPending(event.replaced.index);
             }
         }
+    }
+
+    /**
+     * Returns whether {@code event} would remove changes from the lineage of the power levels that its sender may not revert.
+     * Its ancestors read that lineage, so a demoted user could otherwise keep concurrent changes by repeating the demotion.
+     */
+    private boolean discardsProtectedLevels(StateEvent event) {
+        if (graph.getKeyIndex(event.index) != StateKeyTable.POWER_LEVELS_INDEX) {
+            return false;
+        }
+        StateEvent read = graph.findEvent(
+                selectAuthEvent(event.index, StateKeyTable.POWER_LEVELS_INDEX, AuthGraph.POWER_LEVELS_ROLE));
+        int sharedLength = EventOrder.countSharedLineage(event, read);
+        return read != null
+                && sharedLength > 0
+                && sharedLength < read.lineageLength
+                && !read.change
+                        .powerLevels()
+                        .permitsChange(read.findInLineage(sharedLength).change.powerLevels(), event.change.sender());
     }
 
     /** Returns the event that the event {@code index} reads for {@code keyIndex}, the key of its auth {@code role}, or an equivalent one. */

@@ -65,6 +65,15 @@ final class ConflictedSet {
         addConflictedEvents(eventIndexes);
     }
 
+    /** Discards the results of a replay, and adds {@code eventIndexes} to {@link #events}. The unconflicted keys stay. */
+    void restartReplay(IntArrayList eventIndexes) {
+        for (int i = 0; i < events.size(); i++) {
+            flags[events.getInt(i)] &= FIRST_REPLAY_FLAG - 1;
+            partialState[graph.getKeyIndex(events.getInt(i))] = 0;
+        }
+        eventIndexes.forEach(this::addEvent);
+    }
+
     boolean hasFlag(int index, int flag) {
         return index != NONE && (flags[index] & flag) != 0;
     }

@@ -25,13 +25,9 @@ final class StateResolver {
     RoomState resolveFrontier(int frontier, IntFunction<RoomState> statesAfter) {
         int[] elements = merger.getElements(frontier);
         RoomState base = statesAfter.apply(elements[0]);
-        if (requiresFullReplay(frontier, elements)) {
-            IntArrayList history = PersistentBitSet.EMPTY
-                    .collectDifferences()
-                    .addSet(merger.getPast(frontier))
-                    .toList();
-            history.addElements(history.size(), elements);
-            conflicts.collectAll(base, history);
+        boolean isFullReplay = requiresFullReplay(frontier, elements);
+        if (isFullReplay) {
+            conflicts.collectAll(base, listHistory(frontier, elements));
         } else {
             int oldest = elements.length - 1;
             // Oldest first, so that each rebuild can start from the states that the one before cached.
@@ -40,9 +36,25 @@ final class StateResolver {
         if (table.isLegacy(frontier)) {
             legacyReplay.replayEvents();
         } else {
+
             causalReplay.replayEvents();
+            // The auth events and lineage of a legacy event can omit ancestors that a full replay
+            // restored.
+            if (!isFullReplay && causalReplay.hasRejectedLegacyEvent()) {
+                conflicts.restartReplay(listHistory(frontier, elements));
+                causalReplay.replayEvents();
+            }
         }
         return conflicts.finishResolution();
+    }
+
+    private IntArrayList listHistory(int frontier, int[] elements) {
+        IntArrayList history = PersistentBitSet.EMPTY
+                .collectDifferences()
+                .addSet(merger.getPast(frontier))
+                .toList();
+        history.addElements(history.size(), elements);
+        return history;
     }
 
     /**

@@ -108,10 +108,75 @@ class CausalResolutionTest {
         assertThat(mergeWithProfileChange(base).getMembership(USER)).isEqualTo(Membership.BAN);
     }
 
+    /** No event is concurrent with the ban or the topic, but a state with both would let a banned user change the room. */
+    @Test
+    void cancelsLegacyChangeThatOnlyTheResetOfBanAuthorizes() {
+        room = createRoom(Event.LEGACY_FORMAT);
+        int base = room.frontier;
+        room.setMembership(ADMIN, MODERATOR, "ban");
+        room.setPowerLevels("{'users':{'%s':50}}".formatted(MODERATOR));
+        mergeWithProfileChange(base);
+        int changed = setTopic(MODERATOR);
+
+        room.format = Event.CURRENT_FORMAT;
+        room.mergeBranches(changed);
+        assertThat(getTopic()).as("the topic before any merge").isNull();
+        assertThat(mergeWithProfileChange(base).getMembership(MODERATOR)).isEqualTo(Membership.BAN);
+        assertThat(getTopic()).isNull();
+    }
+
+    @Test
+    void restoresLeaveThatWasRepeatedAfterItsReset() {
+        room = createRoom(Event.LEGACY_FORMAT);
+        int base = room.setMembership(USER, USER, "join");
+        room.clockMillis = 0;
+        room.setMembership(USER, USER, "leave");
+        StateEvent expected = room.getState().get(EventTypes.MEMBER, USER);
+        room.clockMillis = TestRoom.NOW_MILLIS;
+        assertThat(mergeWithProfileChange(base).getMembership(USER)).isEqualTo(Membership.JOIN);
+        room.setMembership(USER, USER, "leave");
+
+        room.format = Event.CURRENT_FORMAT;
+        assertThat(mergeWithProfileChange(base).get(EventTypes.MEMBER, USER)).isSameAs(expected);
+    }
+
+    @Test
+    void keepsRestoredJoinThatLineageOfLegacyJoinOmits() {
+        room = createRoom(Event.LEGACY_FORMAT);
+        int base = room.frontier;
+        room.setMembership(NEWCOMER, NEWCOMER, "join");
+        room.setJoinRule("invite");
+        assertThat(mergeWithProfileChange(base).getMembership(NEWCOMER)).isEqualTo(Membership.NONE);
+        int reopened = room.setJoinRule("public");
+        int rejoined = room.setMembership(NEWCOMER, NEWCOMER, "join");
+
+        room.format = Event.CURRENT_FORMAT;
+        room.mergeBranches(rejoined);
+        int renamed = room.setMembership(NEWCOMER, NEWCOMER, "join");
+        room.mergeBranches(reopened);
+        room.mergeBranches(rejoined, room.setJoinRule("invite"));
+        room.mergeBranches(renamed, setTopic(ADMIN));
+        room.commitAndReload();
+        assertThat(room.getState().getMembership(NEWCOMER)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void cancelsBanByDemotedUserWhoRepeatsTheDemotion() {
+        room.setPowerLevels(formatLevels(100, 75));
+        int base = room.setMembership(NEWCOMER, NEWCOMER, "join");
+        int demoted = room.setPowerLevels(formatLevels(50, 75));
+        room.frontier = base;
+        room.setMembership(MODERATOR, NEWCOMER, "ban");
+        room.mergeBranches(
+                demoted, room.acceptEvent(createBody(MODERATOR, EventTypes.POWER_LEVELS, "", formatLevels(50, 75))));
+        assertThat(room.getState().getMembership(NEWCOMER)).isEqualTo(Membership.JOIN);
+    }
+
     @Test
     void ignoresEveryBackdatedChangeOfRemovedModerator() {
         assertThat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 600))
-                        .filter(seed -> !survivesAttack(new Random(seed))))
+                        .filter(seed -> !survivesAttack(new Random(seed))
+                                || !survivesAttackAfterPartialDemotion(new Random(seed))))
                 .as("failing seeds")
                 .isEmpty();
     }
@@ -136,7 +201,7 @@ class CausalResolutionTest {
 
     /** Returns whether the state is unchanged by events that the moderator's server writes after the removal. */
     private boolean survivesAttack(Random random) {
-        room = TestRoom.createPublicRoom(1 + random.nextInt(2), MODERATOR);
+        room = TestRoom.createPublicRoom(1 + random.nextInt(Event.CURRENT_FORMAT), MODERATOR);
         List<Integer> frontiers = new ArrayList<>(List.of(
                 setModeratorLevel(random.nextBoolean() ? 50 : 100),
                 room.setMembership(ADMIN, ADMIN, "join"),
@@ -160,8 +225,31 @@ class CausalResolutionTest {
                 createBody(MODERATOR, EventTypes.POWER_LEVELS, "", formatLevels(50, 50)),
                 createBody(MODERATOR, EventTypes.SEAL, "user:" + USER, "{}"),
                 createBody(MODERATOR, "m.room.topic", "", "{}"));
+        mergeAttacks(random, frontiers, attacks);
+        return Arrays.equals(room.getState().computeDigest(), expected);
+    }
+
+    /** Returns whether {@link #USER} stays joined although the demoted moderator may still send power levels. */
+    private boolean survivesAttackAfterPartialDemotion(Random random) {
+        room = TestRoom.createPublicRoom(1 + random.nextInt(Event.CURRENT_FORMAT), MODERATOR, NEWCOMER, USER);
+        String levels = "{'users':{'" + USER + "':75,'" + NEWCOMER + "':50,'" + MODERATOR + "':%d}}";
+        List<Integer> frontiers = new ArrayList<>(
+                List.of(room.setPowerLevels(levels.formatted(100)), room.setPowerLevels(levels.formatted(50))));
+        mergeAttacks(
+                random,
+                frontiers,
+                List.of(
+                        createMemberBody(MODERATOR, USER, "ban"),
+                        createMemberBody(MODERATOR, MODERATOR, "join"),
+                        createBody(MODERATOR, EventTypes.POWER_LEVELS, "", levels.formatted(50)),
+                        createBody(NEWCOMER, EventTypes.POWER_LEVELS, "", levels.formatted(50))));
+        return room.getState().getMembership(USER) == Membership.JOIN;
+    }
+
+    /** Writes random elements of {@code attacks} with random parents, timestamps and formats, and merges all branches. */
+    private void mergeAttacks(Random random, List<Integer> frontiers, List<EventBody> attacks) {
         for (int i = 0; i < 20; i++) {
-            room.format = 1 + random.nextInt(2);
+            room.format = 1 + random.nextInt(Event.CURRENT_FORMAT);
             room.clockMillis = random.nextInt(3) * TestRoom.NOW_MILLIS;
             room.mergeBranches(random.ints(1 + random.nextInt(2), 0, frontiers.size())
                     .map(frontiers::get)
@@ -173,7 +261,6 @@ class CausalResolutionTest {
         }
         room.format = Event.CURRENT_FORMAT;
         room.mergeBranches(frontiers.stream().mapToInt(Integer::intValue).toArray());
-        return Arrays.equals(room.getState().computeDigest(), expected);
     }
 
     private static TestRoom createRoom(int format) {

@@ -24,6 +24,7 @@ final class ReferenceCausalReplay {
     private final Set<ReferenceEvent> rejected = new HashSet<>();
     private final List<ReferenceEvent> written = new ArrayList<>();
     private final ReferenceEvent commonLevels;
+    boolean rejectedLegacyEvent;
 
     ReferenceCausalReplay(Collection<ReferenceEvent> fullSet, Map<String, ReferenceEvent> unconflicted) {
         this.fullSet = new LinkedHashSet<>(fullSet);
@@ -77,8 +78,9 @@ final class ReferenceCausalReplay {
                 .toList()
                 .forEach(authEvent -> visitEvent(authEvent, isPowerPhase));
         if (!decided.contains(event)) {
-            if (!event.event.isRoot() && !readRules(event).isAuthorized(event) && !unconflicted.containsValue(event)) {
+            if (!event.event.isRoot() && !isAuthorized(event) && !unconflicted.containsValue(event)) {
                 rejected.add(event);
+                rejectedLegacyEvent |= event.isLegacy;
             }
             if (!isPowerPhase || event.isPowerEvent()) {
                 decided.add(event);
@@ -89,6 +91,12 @@ final class ReferenceCausalReplay {
             fullSet.add(event.getReplacedEvent());
             visitEvent(event.getReplacedEvent(), isPowerPhase);
         }
+    }
+
+    private boolean isAuthorized(ReferenceEvent event) {
+        ReferenceRules rules = readRules(event);
+        return rules.isAuthorized(event)
+                && (!event.key.equals(ReferenceRules.POWER_LEVELS) || rules.isReversionAuthorized(event));
     }
 
     private void writeEvent(ReferenceEvent event) {

@@ -53,7 +53,7 @@ final class ReferenceEvent {
         stateBefore = !isLegacy && frontier.stream().anyMatch(element -> element.isLegacy)
                 ? new ReferenceCausalReplay(accepted, Map.of()).replayEvents()
                 : ReferenceResolver.resolveStates(
-                        frontier.stream().map(element -> element.stateAfter).toList(), isLegacy);
+                        frontier.stream().map(element -> element.stateAfter).toList(), accepted, isLegacy);
         followsCreate = stateBefore.keySet().equals(Set.of(ReferenceRules.CREATE));
         for (String authKey : selectAuthKeys()) {
             if (stateBefore.containsKey(authKey)) {

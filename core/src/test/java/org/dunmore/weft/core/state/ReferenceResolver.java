@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 final class ReferenceResolver {
     private ReferenceResolver() {}
 
-    static Map<String, ReferenceEvent> resolveStates(List<Map<String, ReferenceEvent>> states, boolean isLegacy) {
+    static Map<String, ReferenceEvent> resolveStates(
+            List<Map<String, ReferenceEvent>> states, List<ReferenceEvent> history, boolean isLegacy) {
         Map<String, ReferenceEvent> unconflicted = new TreeMap<>();
         Set<ReferenceEvent> conflicted = new LinkedHashSet<>();
         for (Map<String, ReferenceEvent> state : states) {
@@ -32,7 +33,9 @@ final class ReferenceResolver {
         }
         Set<ReferenceEvent> fullSet = findFullConflictedSet(states, conflicted);
         if (!isLegacy) {
-            return new ReferenceCausalReplay(fullSet, unconflicted).replayEvents();
+            ReferenceCausalReplay replay = new ReferenceCausalReplay(fullSet, unconflicted);
+            Map<String, ReferenceEvent> state = replay.replayEvents();
+            return replay.rejectedLegacyEvent ? new ReferenceCausalReplay(history, unconflicted).replayEvents() : state;
         }
         Set<ReferenceEvent> powerPhase = findAuthChain(
                 fullSet.stream().filter(ReferenceEvent::isPowerEvent).toList());
@@ -94,7 +97,7 @@ final class ReferenceResolver {
         return chain;
     }
 
-    private static List<ReferenceEvent> listMainline(ReferenceEvent powerLevels) {
+    static List<ReferenceEvent> listMainline(ReferenceEvent powerLevels) {
         return Stream.iterate(powerLevels, Objects::nonNull, event -> event.authEvents.get(ReferenceRules.POWER_LEVELS))
                 .toList();
     }

@@ -56,7 +56,15 @@ final class ReferenceRules {
         }
         return !event.type.equals(EventTypes.POWER_LEVELS)
                 || !state.containsKey(POWER_LEVELS)
-                || isLevelChangeAuthorized(event, level);
+                || isLevelChangeAuthorized(event.sender, event.content, level);
+    }
+
+    /** Returns whether the sender of {@code event} may restore the last power levels that its lineage shares with the state's. */
+    boolean isReversionAuthorized(ReferenceEvent event) {
+        return ReferenceResolver.listMainline(state.get(POWER_LEVELS)).stream()
+                .filter(ReferenceResolver.listMainline(event)::contains)
+                .limit(1)
+                .allMatch(shared -> isLevelChangeAuthorized(event.sender, shared.content, getLevel(event.sender)));
     }
 
     private long getSealTargetLevel(String stateKey) {
@@ -95,22 +103,19 @@ final class ReferenceRules {
         };
     }
 
-    private boolean isLevelChangeAuthorized(ReferenceEvent event, long level) {
+    private boolean isLevelChangeAuthorized(String sender, JsonNode content, long level) {
         for (String name : LEVEL_PROPERTIES) {
-            if (isAlteredAbove(levels.path(name), event.content.path(name), level, level)) {
+            if (isAlteredAbove(levels.path(name), content.path(name), level, level)) {
                 return false;
             }
         }
         for (String mapName : List.of("events", "notifications", "users")) {
             Set<String> names = new TreeSet<>(levels.path(mapName).propertyNames());
-            names.addAll(event.content.path(mapName).propertyNames());
+            names.addAll(content.path(mapName).propertyNames());
             for (String name : names) {
-                long oldLimit = mapName.equals("users") && !name.equals(event.sender) ? level - 1 : level;
+                long oldLimit = mapName.equals("users") && !name.equals(sender) ? level - 1 : level;
                 if (isAlteredAbove(
-                        levels.path(mapName).path(name),
-                        event.content.path(mapName).path(name),
-                        oldLimit,
-                        level)) {
+                        levels.path(mapName).path(name), content.path(mapName).path(name), oldLimit, level)) {
                     return false;
                 }
             }

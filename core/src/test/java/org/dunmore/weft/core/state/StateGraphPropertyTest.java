@@ -7,7 +7,6 @@ import static org.dunmore.weft.core.state.TestRoom.CREATOR;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,8 +14,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
@@ -44,7 +41,11 @@ class StateGraphPropertyTest {
 
     static IntStream listSeeds() {
         // In seed 613 the verdict of a server seal depends on the level of a third user.
-        return IntStream.concat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 150)), IntStream.of(613));
+        // In seeds 2318, 14810 and 18851 a legacy event is authorized only because v2.1 undid one of its ancestors.
+        // In seeds 2332, 6067 and 9539 the lineage of a conflicted legacy event omits a join that v2.1 undid.
+        return IntStream.concat(
+                IntStream.range(0, Integer.getInteger("weft.state.seeds", 150)),
+                IntStream.of(613, 2318, 2332, 6067, 9539, 14810, 18851));
     }
 
     @ParameterizedTest
@@ -56,41 +57,10 @@ class StateGraphPropertyTest {
         replayHistory();
         replayHistory();
         history.stream()
-                .filter(event -> !event.isLegacy && event.frontier.size() > 1)
-                .forEach(StateGraphPropertyTest::assertUncontestedChangesSurvive);
-    }
-
-    /**
-     * P6. An event is contested if a concurrent event has its key or a key that it reads, or if the latest ancestor with a
-     * key that it reads is contested. Otherwise its key maps to it or to a descendant.
-     */
-    private static void assertUncontestedChangesSurvive(ReferenceEvent merge) {
-        List<ReferenceEvent> changes = merge.ancestors.stream()
-                .filter(ReferenceEvent::isAcceptedState)
-                .sorted(Comparator.comparingInt(event -> event.ancestors.size()))
-                .toList();
-        Map<String, List<ReferenceEvent>> changesByKey =
-                changes.stream().collect(Collectors.groupingBy(event -> event.key));
-        Set<ReferenceEvent> contested = new HashSet<>();
-        for (ReferenceEvent event : changes) {
-            Predicate<ReferenceEvent> isConcurrent = other ->
-                    !other.equals(event) && !other.ancestors.contains(event) && !event.ancestors.contains(other);
-            if (changesByKey.get(event.key).stream().anyMatch(isConcurrent)
-                    || event.selectAuthKeys().stream()
-                            .map(key -> changesByKey.getOrDefault(key, List.of()))
-                            .anyMatch(writers -> writers.stream().anyMatch(isConcurrent)
-                                    || writers.reversed().stream()
-                                            .filter(event.ancestors::contains)
-                                            .limit(1)
-                                            .anyMatch(contested::contains))) {
-                contested.add(event);
-            } else {
-                ReferenceEvent resolved = merge.stateBefore.get(event.key);
-                assertThat(resolved != null && (resolved.equals(event) || resolved.ancestors.contains(event)))
-                        .as("the uncontested change of %s survives", event.key)
-                        .isTrue();
-            }
-        }
+                .filter(event -> !event.isLegacy)
+                .filter(event ->
+                        event.frontier.size() > 1 || event.frontier.stream().anyMatch(element -> element.isLegacy))
+                .forEach(SurvivalProperty::assertUncontestedChangesSurvive);
     }
 
     /** If {@code isWide}, the history has more concurrent state events than a frontier record lists. */
