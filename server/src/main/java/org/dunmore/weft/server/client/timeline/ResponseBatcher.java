@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * only selects one of those bounds. See journal/live-cpu.md.
  */
 final class ResponseBatcher {
-    /** Leaves 20 ms of the delivery limit for the disk sync and the client. */
-    static final long MAX_EVENT_AGE_MILLIS = 30;
+    /** Leaves half of the delivery limit for the disk sync and the client. */
+    static final long MAX_EVENT_AGE_MILLIS = 25;
 
     /** A timer is kept if it is late by less than this. */
     private static final long TIMER_TOLERANCE_MILLIS = 3;
