@@ -18,7 +18,7 @@ cache_file=$WEFT_RELEASE/weft.aot
 lab_classpath="$server_classpath:$WEFT_RELEASE/lib/lab/*"
 read -ra extra_options <<<"${WEFT_JVM_OPTIONS-}"
 server_options=("@$WEFT_RELEASE/jvm.options")
-if [[ ${1-} =~ ^(server|prepare)$ || -n ${WEFT_LAB_MAIN-} ]]; then
+if [[ ${1-} == server || -n ${WEFT_LAB_MAIN-} ]]; then
   server_options+=("@$WEFT_RELEASE/sha256.options" "-XX:CompilerDirectivesFile=$WEFT_RELEASE/sha256-directives.json")
 elif [[ ${1-} =~ ^(verify|backup|restore)$ ]]; then
   # These hash every event too. Directives would add a line of the JVM to their output.
@@ -46,6 +46,8 @@ case ${1-} in
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
     training_directory=$(mktemp -d)
     trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT
+    # A server keeps each method at the compiler that the training used. Training with C2 would enlarge the cache by 3.5 MiB.
+    options+=(-XX:CompileCommand=quiet '-XX:CompileCommand=exclude,sun.security.provider.'{DigestBase,SHA2}'::*')
     if ! timeout --verbose 1800 "$JAVA_HOME/bin/java" "${server_options[@]}" "${options[@]}" \
       "-XX:AOTCacheOutput=$cache_file.new" -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun \
       "$training_directory" >"$training_directory/log" 2>&1; then
