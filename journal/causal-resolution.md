@@ -78,3 +78,23 @@ Floods of 10,000 forks with 20 resolutions, the last four of five runs, before t
 | By a banned user | 84–144 | 105–143 |
 | Of power levels | 130–154 | 102–168 |
 | Of 3,000 keys, random bases | 727–762 | 813–954 |
+
+## Skipping searches
+
+At 15% state changes the rule took five times as long as v2.1. Over half of that was the search for the power levels that each event reads, and the pasts that it rebuilt.
+
+- `ConflictedLevels` summarizes which users' levels differ among the conflicted power levels. If an event's sender and target are not among them, every candidate gives the same verdict, and it reads its own auth event.
+- An event that reads only its own auth events is accepted without the rules.
+- Within one lineage, ancestry needs no past.
+- Queue entries hold their timestamp, and two capturing lambdas are gone, which C1 allocates through a native call.
+
+I did not measure these apart. Rejected on paper: vector clocks (36 MB for this history) and a window of each event's past (7 MB). Resolving the sides of `15,1000,50`, in ms,
+six runs with all versions at once on a busy host:
+
+| Version | C1, as in a server | C2 |
+|---|---|---|
+| v2.1 (`9055715`) | 53–104, median 68 | 33–73, median 53 |
+| Before (`d435927`) | 288–463, median 308 | 165–255, median 173 |
+| After | 64–162, median 109 | 57–127, median 81 |
+
+The rest is mostly cache misses on events. The digests are unchanged, and 20,000 seeds of `StateGraphPropertyTest` matched the reference of that time.

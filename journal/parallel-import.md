@@ -109,6 +109,8 @@ Its fill was 30% slower too, which points at the live path; a slower fill can al
 
 ## A public SHA-256
 
+The JDK's digest has [since replaced](import-redesign.md#sha-256) the private function.
+
 Nanoseconds a hash, the best of 15 rounds of 10,000 on a busy host, for 115, 200 and 850 bytes:
 
 | Call | C1 | C2 |
