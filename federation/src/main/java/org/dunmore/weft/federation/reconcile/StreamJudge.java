@@ -1,9 +1,12 @@
 package org.dunmore.weft.federation.reconcile;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.PackImport;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.fetch.DuplicateMeter;
 import org.dunmore.weft.federation.fetch.RateComparison;
 import org.dunmore.weft.federation.peer.Peer;
@@ -16,6 +19,7 @@ final class StreamJudge {
     private static final double MAX_FETCH_DUPLICATE_SHARE = 1 / 3.0;
     private static final double MAX_TREE_DUPLICATE_SHARE = 2 / 3.0;
     private static final int REPLAY_SAMPLE_COUNT = 8;
+    private static final int MAX_SAMPLED_POSITIONS = 256;
 
     /** Whether the stream's last pack of several chunks arrived before its events came from another source. */
     enum Standing {
@@ -32,6 +36,7 @@ final class StreamJudge {
 
     private final DuplicateMeter duplicates;
     private final RateComparison rates = new RateComparison();
+    private final IntSet sampledPositions = new IntOpenHashSet(0);
     private Standing standing = Standing.UNKNOWN;
 
     StreamJudge(LocalRoom local, LinkState link) {
@@ -79,19 +84,30 @@ final class StreamJudge {
         return 2 * packImport.getNewCount() >= eventCount;
     }
 
-    /** Returns whether a pack has only events that the heads excluded. A fork explains that for one origin. */
-    boolean isReplay(PackImport packImport) {
+    /**
+     * Returns whether a pack repeats a duplicate of this stream, or has events that the heads excluded.
+     *
+     * @param hadLocators whether the heads had locators for unforked origins, which exclude less
+     */
+    boolean checkReplay(PackImport packImport, boolean hadLocators) {
         IntList positions = packImport.getDuplicatePositions();
-        Room room = local.room();
-        return packImport.getNewCount() == 0
-                && !hasDuplicateStoredSinceOpening(packImport)
-                && IntStream.range(0, Math.min(REPLAY_SAMPLE_COUNT, positions.size()))
-                                .map(index -> positions.getInt(index * positions.size() / REPLAY_SAMPLE_COUNT))
-                                .mapToObj(position -> room.getOrigin(room.getEvent(position)))
-                                .filter(origin -> origin.getBranches().size() == 1)
-                                .distinct()
-                                .count()
-                        > 1;
+        if (positions.isEmpty()) {
+            return false;
+        }
+        boolean repeated = positions.intStream().anyMatch(sampledPositions::contains);
+        Set<Origin> excludedOrigins = new HashSet<>();
+        for (int index = 0; index < REPLAY_SAMPLE_COUNT; index++) {
+            int position = positions.getInt(index * positions.size() / REPLAY_SAMPLE_COUNT);
+            if (position < openedLength) {
+                if (sampledPositions.size() < MAX_SAMPLED_POSITIONS) {
+                    sampledPositions.add(position);
+                }
+                excludedOrigins.add(local.room().getOrigin(local.room().getEvent(position)));
+            }
+        }
+        excludedOrigins.removeIf(origin -> origin.getBranches().size() > 1);
+        // A fork that only the peer knows explains one origin.
+        return repeated || (!hadLocators && excludedOrigins.size() > 1);
     }
 
     private boolean hasDuplicateStoredSinceOpening(PackImport packImport) {

@@ -287,8 +287,7 @@ public final class Subscription implements InboundStream.Listener {
             listener.handleWonTrial(peer);
         }
 
-        if (suspectedForkOrigins.isEmpty()
-                && stream.judge.isReplay(packImport)
+        if (stream.judge.checkReplay(packImport, !suspectedForkOrigins.isEmpty())
                 && budget.recordReplay((long) byteCount * streams.countServersOnLinkTo(peer), now)) {
             recordProvenFault("replayed events that the subscription had excluded");
             return;
