@@ -183,7 +183,7 @@ public final class FetchScheduler {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }
-        if (candidate.relation == Relation.BRIDGE && peer.isSoleContact() && !room.gapReported) {
+        if (!lastResort && peer.isSoleContact() && (!room.gapReported || candidate.source.getLossCount() == 0)) {
             return true;
         }
         long storedMillis =
@@ -206,9 +206,9 @@ public final class FetchScheduler {
             return true;
         }
         // A relay passes on only whole packs, and one pack can fill a slow link for long.
-        long turnMillis = Math.max(
-                (peer.isShared() && peer.isPathSaturated() ? SATURATED_WAIT_FACTOR : 1) * periodMillis,
-                2 * gapPackIntervalMillis);
+        long turnMillis = peer.isShared() && peer.isPathSaturated()
+                ? Math.max(SATURATED_WAIT_FACTOR * periodMillis, 2 * gapPackIntervalMillis)
+                : Math.clamp(2 * gapPackIntervalMillis, periodMillis, SATURATED_WAIT_FACTOR * periodMillis);
         // One more server starts in each turn, since each further stream delays the first pack of all others.
         return now >= firstTurnMillis + turnMillis * ((lastResort ? 3 : 1) + rankLog)
                 && now - Math.max(firstReportMillis, storedMillis)

@@ -297,6 +297,11 @@ public final class Connection {
         FairQueue.chargeAccount(peer.inboundAccount, cost);
     }
 
+    /** Closes the connection, which alone discards what the peer has written to its socket. It may connect again. */
+    public void discardInput(String cause) {
+        close(false, cause);
+    }
+
     /** Closes the connection for a protocol violation, and refuses the peer for a time that doubles. */
     public void rejectPeer(String cause) {
         // The peer can repeat the violation at each server that shares this one's link.

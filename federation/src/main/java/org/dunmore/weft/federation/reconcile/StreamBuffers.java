@@ -90,6 +90,10 @@ final class StreamBuffers {
 
     /** Only closing the connection stops a peer that fills a shared link with chunks that nobody has asked for. */
     void checkUnrequestedChunk(Connection connection, PackChunk chunk) {
+        if (chunk.packLength() > PackChunk.MAX_BYTES && connection.getPeer().isOnProbation(scheduler.getNow())) {
+            connection.discardInput("it is on probation, and sends a large pack on closed stream " + chunk.streamId());
+            return;
+        }
         ConnectionState state = connections.get(connection.getId());
         if (state != null && !mayBeInFlight(connection, state)) {
             state.lateBytes += chunk.bytes().length;

@@ -187,6 +187,10 @@ public final class Subscription implements InboundStream.Listener {
                 && stream.judge.getStanding() != StreamJudge.Standing.AHEAD
                 && !source.admitsPack(chunk.packLength())) {
             restartStream();
+            if (!source.hasTarget()) {
+                stream.connection.discardInput(
+                        "it announced no gap, but sends a pack of " + chunk.packLength() + " bytes");
+            }
             return false;
         }
         long now = local.getNow();
