@@ -118,11 +118,11 @@ final class InboundStreams {
         return false;
     }
 
-    /** Returns whether more of a gap is to come, of which a pack was stored within {@code pauseMillis}. */
-    boolean isStoringGap(long pauseMillis) {
+    /** Returns whether more of a gap is to come. If its source stalls, the fetch scheduler goes around it. */
+    boolean isStoringGap() {
         return hasQueuedPacks()
                 || (getPendingEventCount(null) > 0
-                        && (local.getNow() - fetchScheduler.getLastGapPackMillis() < pauseMillis
+                        && (fetchScheduler.hasRecentGapPack(local.getNow())
                                 || streams.stream().anyMatch(InboundStream::isReceivingGap)));
     }
 

@@ -395,7 +395,7 @@ public final class Subscription implements InboundStream.Listener {
         if (now < restartBackoff.getEndMillis()) {
             return restartBackoff.getEndMillis();
         }
-        overtaken = overtaken && streams.isStoringGap(peer.getPeriodMillis());
+        overtaken = overtaken && streams.isStoringGap();
         if (!source.isActive() && joinCallback == null && (overtaken || streams.isFetchingGapFromSiteOf(peer))) {
             // The neighbors of a lagging relay all hold what it lacks. A copy from each would make it lag further.
             return now + UpdateTimer.BUSY_INTERVAL_MILLIS;
