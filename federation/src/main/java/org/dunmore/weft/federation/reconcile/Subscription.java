@@ -187,7 +187,8 @@ public final class Subscription implements InboundStream.Listener {
                 && stream.judge.getStanding() != StreamJudge.Standing.AHEAD
                 && !source.admitsPack(chunk.packLength())) {
             restartStream();
-            if (!source.hasTarget()) {
+            // An offer states no size, so its gap may be large.
+            if (!source.hasTarget() && source.getReason() != FetchReason.OFFER) {
                 stream.connection.discardInput(
                         "it announced no gap, but sends a pack of " + chunk.packLength() + " bytes");
             }

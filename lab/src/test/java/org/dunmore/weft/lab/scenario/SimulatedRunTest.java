@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -48,6 +50,18 @@ class SimulatedRunTest {
     @Test
     void busyRelaysDoNotMultiplyTheBytes() throws IOException {
         assertThat(runFile("busy-relays.json").get("over_permitted").asDouble()).isLessThanOrEqualTo(1);
+    }
+
+    /** Each of these networks once broke P4: replays beside a fork flood, trials that filled a link, and one pair. */
+    @ParameterizedTest
+    @ValueSource(longs = {200, 423, 5007})
+    void healsGeneratedNetworkUnderAttack(long seed) {
+        Scenario scenario = new ScenarioGenerator(seed).getScenario();
+
+        assertThat(new SimulatedRun(scenario, new SimulatedRun.Options(1, SweepResult.BODIES_PER_EVENT, 1, false))
+                        .runScenario()
+                        .get("failure"))
+                .isNull();
     }
 
     @Test
