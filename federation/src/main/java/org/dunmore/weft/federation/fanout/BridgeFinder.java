@@ -66,8 +66,7 @@ final class BridgeFinder {
             bridge = candidates.isEmpty() ? null : candidates.get(scheduler.drawRandom(candidates.size()));
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isShared() ? 4 : 1);
         }
-        // If a gap is arriving, another server has found a source for this side.
-        if (bridge != null && (bridge.isConnected() || now - replica.getLastBulkMillis() >= BRIDGE_MILLIS)) {
+        if (bridge != null) {
             // On a full link the tree's own handshakes are paced, and a bridge would only delay them.
             boolean optional = !bridge.isSoleContact() && (isPresent(bridge) || planner.isLinkFull(bridge));
             planner.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
@@ -117,13 +116,11 @@ final class BridgeFinder {
         }
         long outageMillis =
                 failed.stream().mapToLong(Peer::getUnreachableSinceMillis).max().orElseThrow();
-        // A gap fills the link, and one lost probe would make this server probe the whole site.
-        boolean linkHealed = present.stream().filter(planner::hasJustRecovered).count() > failed.size();
         List<Peer> reached = new ArrayList<>();
         for (Peer member : present) {
             if (wasReachedSince(member, outageMillis)) {
                 reached.add(member);
-            } else if (isCheapToProbe(member) && !linkHealed) {
+            } else if (isCheapToProbe(member)) {
                 planner.requestProbe(member, DialPriority.SEARCH);
             }
         }

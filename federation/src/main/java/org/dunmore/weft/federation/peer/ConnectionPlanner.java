@@ -107,12 +107,6 @@ public final class ConnectionPlanner {
         return peer.getLastFailedAttemptMillis() < uplink.getHealStartMillis() && uplink.isHealing(scheduler.getNow());
     }
 
-    /** Returns whether {@code peer} has recovered in a heal that has only just begun. */
-    public boolean hasJustRecovered(Peer peer) {
-        return peer.getRecoveredMillis() >= uplink.getHealStartMillis()
-                && scheduler.getNow() - uplink.getHealStartMillis() < DialPolicy.GAP_YIELD_MILLIS;
-    }
-
     /** Returns whether a heal has filled the link to {@code peer}, so that even urgent handshakes are paced. */
     public boolean isLinkFull(Peer peer) {
         return peer.isOverWan() && uplink.isSlowLinkFull(peer, scheduler.getNow());

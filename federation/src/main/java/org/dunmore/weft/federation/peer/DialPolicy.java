@@ -12,7 +12,7 @@ final class DialPolicy {
     /** After the first recovery of a heal, the urgent dials have this long to connect and start their gaps. */
     private static final long RECOVERY_YIELD_MILLIS = 3000;
     /** If a large gap then arrives, further lazy links to other sites wait this long. */
-    static final long GAP_YIELD_MILLIS = 15_000;
+    private static final long GAP_YIELD_MILLIS = 15_000;
 
     /** Ends before TCP's fourth SYN at 7 s, which could not be answered in time. */
     private static final long HEAL_RETRY_TIMEOUT_MILLIS = 6900;

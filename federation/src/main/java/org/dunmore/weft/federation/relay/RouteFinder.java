@@ -158,9 +158,7 @@ final class RouteFinder {
                 .filter(Peer::isUnreachable)
                 .forEach(candidate -> peers.getPlanner().requestProbe(candidate, DialPriority.REQUIRED));
         Optional<Peer> next = candidates.stream()
-                // The target's homes have probably returned too, and other candidates have no route to it.
-                .filter(candidate ->
-                        !candidate.isUnreachable() || peers.getPlanner().hasFailedBeforeHeal(candidate))
+                .filter(candidate -> !candidate.isUnreachable())
                 .limit(MAX_DIALED_COUNT)
                 .filter(candidate -> !candidate.isConnected())
                 .findFirst();

@@ -39,6 +39,21 @@ class UpkeepTest {
         assertThat(fixture.getNetwork().countDials(west, east) - formerCount).isLessThan(6L * sideSize);
     }
 
+    /** In a small room, a few hostile servers can be all of a server's neighbors. */
+    @Test
+    void auditsVisitTheMembersOfASmallRoomFirst() {
+        Fixture fixture = Fixture.createFixture(40);
+        Simulation simulation = fixture.simulation();
+        List<SimulatedServer> members = simulation.getServers().subList(30, 40);
+        simulation.createRoom(members);
+
+        simulation.runFor(30_000);
+
+        for (SimulatedServer member : members) {
+            assertThat(members).allMatch(other -> other.equals(member) || fixture.getNetwork().countHandshakes(List.of(member, other), List.of(member, other)) > 0);
+        }
+    }
+
     @Test
     void idleAuditsSpreadOverTheMembers() {
         Fixture fixture = Fixture.createFixture(40);
