@@ -127,7 +127,9 @@ final class DialPolicy {
         if (!priority.isUrgent()) {
             return getOptionalCost(need, now);
         }
-        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now) ? getPacedCost(need.peer) : null;
+        return need.needsUrgentConnection(now) && !isHandshakeFree(need, now)
+                ? createLinkCost(Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, need.peer)
+                : null;
     }
 
     private boolean expectsQueue(Peer peer, long now) {
@@ -176,7 +178,10 @@ final class DialPolicy {
                 !metered && now - lastAppendMillis.getAsLong() < activeMillis ? bytes / ACTIVE_RETRY_FACTOR : bytes;
         return switch (priority) {
             case GAP -> new Cost(Share.URGENT_RETRY, peer.isOverWan() ? bytes : activeBytes, 0, false);
-            case REQUIRED -> createCost(Share.URGENT_RETRY, bytes, peer, now);
+            case REQUIRED ->
+                hasFailedInHeal(peer, now)
+                        ? createLinkCost(Share.URGENT_RETRY, bytes, peer)
+                        : createCost(Share.URGENT_RETRY, bytes, peer, now);
             case FIRST_LAZY, LAZY, SEARCH ->
                 new Cost(
                         Share.SEARCH_RETRY,
@@ -187,13 +192,12 @@ final class DialPolicy {
     }
 
     /** Few servers of a large site share a room with a small one, so the smaller site's size divides the rate. */
-    private Cost getPacedCost(Peer peer) {
-        int siteSize = (int) peers.stream()
+    private Cost createLinkCost(Share share, int bytes, Peer peer) {
+        long siteSize = peers.stream()
                 .filter(peer::sharesSiteWith)
                 .limit(sites.getOwnSiteSize())
                 .count();
-        return new Cost(
-                Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, siteSize * UpkeepBudget.HANDSHAKE_BYTES, true);
+        return new Cost(share, bytes, (int) siteSize * bytes, true);
     }
 
     private Cost getOptionalCost(DialNeed need, long now) {
