@@ -2,9 +2,15 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The connections and traffic that servers keep up without events. */
 class UpkeepTest {
@@ -50,8 +56,33 @@ class UpkeepTest {
         simulation.runFor(30_000);
 
         for (SimulatedServer member : members) {
-            assertThat(members).allMatch(other -> other.equals(member) || fixture.getNetwork().countHandshakes(List.of(member, other), List.of(member, other)) > 0);
+            assertThat(members)
+                    .allMatch(other -> other.equals(member)
+                            || fixture.getNetwork().countHandshakes(List.of(member, other), List.of(member, other))
+                                    > 0);
         }
+    }
+
+    /** Server 0 is the seed of all others, and shares a room only with server 1. */
+    @ParameterizedTest
+    @CsvSource({"1, 1500", "100, 5000"})
+    void silenceOfOnePeerCausesPingsToTheOthers(int roundTripMillis, int durationMillis) {
+        Simulation simulation = new Simulation(1, 10);
+        List<SimulatedServer> others = simulation.getServers().subList(1, 10);
+        simulation.getNetwork().addLink(simulation.selectServers(0), others, 100_000_000, roundTripMillis, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        Set<SimulatedServer> pingedServers = new HashSet<>();
+        simulation.addFrameListener((source, target, frame) -> {
+            if (source.getIndex() == 0 && MessageCodec.decode(frame) instanceof Message.Ping) {
+                pingedServers.add(target);
+            }
+        });
+
+        fixture.splitNetwork(0);
+        fixture.sendMessage(0);
+        simulation.runFor(durationMillis);
+
+        assertThat(pingedServers).hasSizeGreaterThan(6);
     }
 
     @Test
