@@ -42,7 +42,9 @@ final class Demotions {
 
     /** Returns whether {@code peer} has ever been demoted in this room or in all rooms. */
     boolean wasDemoted(Peer peer) {
-        return roomDemotions.containsKey(peer) || replica.findSharedDemotion(peer) != null;
+        Demotion inRoom = roomDemotions.get(peer);
+        Demotion demotion = inRoom != null ? inRoom : replica.findSharedDemotion(peer);
+        return demotion != null && !demotion.isExcused();
     }
 
     boolean isDemoted(Peer peer, long now) {

@@ -20,6 +20,7 @@ final class ParentSearch {
     /** How long a server without a parent waits for one candidate before it also tries the next. */
     private static final long CANDIDATE_TIMEOUT_MILLIS = 700;
 
+    private static final int QUEUED_TIMEOUT_FACTOR = 3;
     private static final int MAX_FAILOVER_DIALS = 6;
 
     private final RoomReplica replica;
@@ -71,9 +72,7 @@ final class ParentSearch {
         connecting.removeIf(peer -> peer.isUnreachable()
                 || replica.isSuspended(peer)
                 || !topology.getRanking().ranksAboveSelf(peer));
-        boolean overdue = !connecting.isEmpty()
-                && now - connectingSinceMillis
-                        > CANDIDATE_TIMEOUT_MILLIS + 4L * connecting.getLast().getRoundTripMillis();
+        boolean overdue = !connecting.isEmpty() && now - connectingSinceMillis > getTimeoutMillis(connecting.getLast());
         boolean farAllowed = overdue || connecting.size() > 1 || !selector.mayHaveLocalCandidate();
         for (Peer peer : Stream.concat(selector.getNeighbors().stream(), connecting.stream())
                 .toList()) {
@@ -142,6 +141,14 @@ final class ParentSearch {
                 .limit(MAX_FAILOVER_DIALS)
                 .forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
         return null;
+    }
+
+    /** Behind a queue, a small room's second handshake would mostly delay the first ones of other rooms. */
+    private long getTimeoutMillis(Peer candidate) {
+        boolean yields = candidate.isOverWan()
+                && selector.getParentPriority() != DialPriority.GAP
+                && candidate.hasQueuedSince(candidate.getReachableSinceMillis());
+        return (yields ? QUEUED_TIMEOUT_FACTOR : 1) * (CANDIDATE_TIMEOUT_MILLIS + 4L * candidate.getRoundTripMillis());
     }
 
     /** Only the top member of a site knows which of the site's links are in use, so it gets time to answer too. */

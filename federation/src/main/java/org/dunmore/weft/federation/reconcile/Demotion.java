@@ -6,7 +6,7 @@ import org.dunmore.weft.federation.admission.Backoff;
 public final class Demotion {
     private static final long MIN_DURATION_MILLIS = 30_000;
     private static final long MAX_DURATION_MILLIS = 3_600_000;
-    private static final long MAX_FAILURE_DELAY_MILLIS = 3000;
+    private static final long MAX_FAILURE_DELAY_MILLIS = 8000;
 
     private final LinkState link;
     private final Backoff backoff = new Backoff(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
@@ -30,10 +30,13 @@ public final class Demotion {
 
     /** A peer that has not even announced its tips since the start still withholds. */
     public boolean isActive(long now) {
-        // A parent that fails soon afterwards was cut off. A hostile one can feign that, so it is excused once.
+        return !isExcused() && (now < backoff.getEndMillis() || !link.hasAnnouncedSince(startMillis));
+    }
+
+    /** A parent that fails soon afterwards was cut off. A hostile one can feign that, so it is excused once. */
+    public boolean isExcused() {
         long failureDelayMillis = link.getPeer().getUnreachableSinceMillis() - startMillis;
-        boolean excused = offenseCount == 1 && failureDelayMillis >= 0 && failureDelayMillis < MAX_FAILURE_DELAY_MILLIS;
-        return !excused && (now < backoff.getEndMillis() || !link.hasAnnouncedSince(startMillis));
+        return offenseCount == 1 && failureDelayMillis >= 0 && failureDelayMillis < MAX_FAILURE_DELAY_MILLIS;
     }
 
     long getAllRoomsStartMillis() {

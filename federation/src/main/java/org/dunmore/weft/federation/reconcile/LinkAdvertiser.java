@@ -159,16 +159,20 @@ final class LinkAdvertiser {
                 MAX_INTERVAL_MILLIS);
     }
 
+    private boolean hasLargeGrowth() {
+        return link.getMode() != LinkMode.NONE && GapSize.isLarge(local.room(), linkedLength);
+    }
+
     private long announceTips(Connection current, long now) {
         Room room = local.room();
         boolean changed = announcedLength != room.getLength();
-        boolean largeGrowth = link.getMode() != LinkMode.NONE && GapSize.isLarge(room, linkedLength);
-        if ((!changed && announcedAllTips && !largeGrowth) || !link.isMember()) {
+
+        if ((!changed && announcedAllTips && !hasLargeGrowth()) || !link.isMember()) {
             return Scheduler.NEVER;
         }
         int growth = room.getLength() - linkedLength;
         long interval = getAnnounceIntervalMillis() + getCongestionDelayMillis(current);
-        if (largeGrowth && growth >= 2 * announcedGrowth && peer.isShared() && !link.isSending()) {
+        if (peer.isShared() && !link.isSending() && growth >= 2 * announcedGrowth && hasLargeGrowth()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
             interval = 0;
         }
@@ -181,6 +185,7 @@ final class LinkAdvertiser {
         if (now < dueMillis) {
             return dueMillis;
         }
+        boolean largeGrowth = hasLargeGrowth();
         if (!largeGrowth
                 && lastAnnounceMillis != Scheduler.DISTANT_PAST
                 && link.announcedTips.containsTips(listTips())) {

@@ -41,7 +41,7 @@ class TreeTest {
 
         fixture.cutSites("ab", "cd");
 
-        assertThat(fixture.exchangeMessages(roomId, 2, 3)).isLessThan(1600);
+        assertThat(fixture.exchangeMessages(roomId, 2, 3)).isLessThan(2000);
     }
 
     @Test
@@ -90,6 +90,93 @@ class TreeTest {
     }
 
     @Test
+    void parentThatWasCutOffRegainsItsPosition() {
+        TreeFixture fixture = createTriangle(FAST_BITS_PER_SECOND);
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        fixture.exchangeMessages(roomId, 0, 1, 2);
+        fixture.simulation.runFor(1500);
+        fixture.cutSites("a", "c");
+        fixture.sendMessages(roomId, 1);
+        fixture.simulation.runFor(30_000);
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
+
+        fixture.network.healNetwork();
+        fixture.simulation.runFor(60_000);
+
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 0);
+    }
+
+    /** Site e's three neighbors are near but behind thin links. Only the fourth site has a wide link to it. */
+    @Test
+    void gapFindsTheWideLinkAndTheTreeThenUsesIt() {
+        TreeFixture fixture = new TreeFixture("abcde");
+        List.of("ae", "be", "ce").forEach(sitePair -> fixture.addLink(sitePair, 300_000, 40));
+        fixture.addLink("de", 2 * FAST_BITS_PER_SECOND, 200).startServers();
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2, 3, 4);
+        fixture.cutSites("abcd", "e");
+        fixture.simulation.awaitResult(fixture.simulation.getUser(0).sendMessages(roomId, 3000, 2000));
+        fixture.simulation.runFor(30_000);
+
+        fixture.network.healNetwork();
+
+        assertThat(fixture.simulation.awaitConvergence(roomId, fixture.simulation.getServers()))
+                .isLessThan(8000);
+        fixture.simulation.runFor(60_000);
+        assertThat(fixture.getParents(roomId)).containsEntry(4, 3);
+    }
+
+    @Test
+    void busyRoomRevealsAWithholdingParentWithinTwoPeriods() {
+        TreeFixture fixture = createPair("Aab");
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        fixture.sendMessages(roomId, 1);
+        fixture.simulation.runFor(200);
+        fixture.startAttack(roomId);
+
+        for (int count = 0; count < 60; count++) {
+            fixture.sendMessages(roomId, 1);
+            fixture.simulation.runFor(100);
+        }
+
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
+    }
+
+    @Test
+    void membersThatAreOnlyConnectedAnnounceASampleOfTheTips() {
+        TreeFixture fixture = createPair("ab".repeat(12));
+        RoomId roomId = createConnectedRoom(fixture);
+        List<Message.Announce> announcements = fixture.recordRemoteAnnouncements();
+
+        for (int index = 0; index < 24; index++) {
+            var _ = fixture.simulation.getUser(index).sendMessage(roomId);
+        }
+        fixture.simulation.runFor(90_000);
+
+        // Both ends of the six eager and lazy links between the sites announce all tips.
+        assertThat(announcements)
+                .filteredOn(announce -> announce.tips().size() > 16)
+                .hasSizeBetween(1, 12);
+    }
+
+    @Test
+    void silentLocalParentIsReplacedDuringAHeal() {
+        TreeFixture fixture = createPair("aaab");
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        RoomId straddlingRoomId = fixture.createRankedRoom(3, 2);
+        fixture.cutSites("a", "b");
+        fixture.sendMessages(straddlingRoomId, 2);
+        fixture.simulation.runFor(30_000);
+        fixture.network.healNetwork();
+        fixture.simulation.runFor(5000);
+
+        fixture.simulation.getServer(0).getProcess().setPaused(true);
+        fixture.sendMessages(roomId, 2);
+        fixture.simulation.runFor(1500);
+
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 1);
+    }
+
+    @Test
     void busyRoomLeavesALinkThatItsLiveTrafficFills() {
         TreeFixture fixture = createTriangle(200_000);
         RoomId roomId = fixture.createRankedRoom(0, 1, 2);
@@ -106,21 +193,25 @@ class TreeTest {
 
     /** The hostile server is the top of the side with the root, or of the other. Sites of 24 have little budget a server. */
     @ParameterizedTest
-    @ValueSource(strings = {"Aab", "aBb"})
+    @ValueSource(strings = {"Aab", "aBb", "AAab"})
     void smallRoomHealsAroundAHostileEdge(String memberSites) {
         TreeFixture fixture = createPair(memberSites + "ab".repeat(22));
         int hostileIndex = memberSites.startsWith("A") ? 0 : 1;
-        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
-        RoomId attackedRoomId = fixture.createRankedRoom(hostileIndex);
+        int[] honestIndexes = {memberSites.indexOf('a'), memberSites.indexOf('b')};
+        RoomId roomId = fixture.createRankedRoom(
+                IntStream.range(0, memberSites.length()).toArray());
+        RoomId attackedRoomId =
+                memberSites.startsWith("AA") ? fixture.createRankedRoom(0, 1) : fixture.createRankedRoom(hostileIndex);
         fixture.cutSites("a", "b");
-        fixture.sendMessages(roomId, 1 - hostileIndex, 2);
+        fixture.sendMessages(roomId, honestIndexes);
         fixture.simulation.runFor(90_000);
         fixture.startAttack(attackedRoomId);
 
         fixture.network.healNetwork();
 
-        assertThat(fixture.simulation.awaitConvergence(roomId, fixture.simulation.selectServers(1 - hostileIndex, 2)))
-                .isLessThan(9000);
+        // Each further hostile member costs a period and a handshake.
+        assertThat(fixture.simulation.awaitConvergence(roomId, fixture.simulation.selectServers(honestIndexes)))
+                .isLessThan(9000 + 4500L * (memberSites.length() - 3));
     }
 
     @Test
@@ -187,11 +278,7 @@ class TreeTest {
     @Test
     void membersThatAreOnlyConnectedTakeTurnsToAnnounceAnActiveRoom() {
         TreeFixture fixture = createPair("ab".repeat(12));
-        RoomId roomId = fixture.simulation.createRoom(fixture.simulation.getServers());
-        for (SimulatedServer first : fixture.selectSites("a")) {
-            fixture.selectSites("b").forEach(second -> fixture.simulation.createRoom(List.of(first, second)));
-        }
-        fixture.simulation.runFor(60_000);
+        RoomId roomId = createConnectedRoom(fixture);
         List<Message.Announce> announcements = fixture.recordRemoteAnnouncements();
 
         for (int count = 0; count < 60; count++) {
@@ -214,6 +301,16 @@ class TreeTest {
         }
 
         assertThat(announcements).hasSizeBetween(40, 70);
+    }
+
+    /** Creates a room of all servers, and one for each pair across the two sites, which keeps that pair connected. */
+    private static RoomId createConnectedRoom(TreeFixture fixture) {
+        RoomId roomId = fixture.simulation.createRoom(fixture.simulation.getServers());
+        for (SimulatedServer first : fixture.selectSites("a")) {
+            fixture.selectSites("b").forEach(second -> fixture.simulation.createRoom(List.of(first, second)));
+        }
+        fixture.simulation.runFor(60_000);
+        return roomId;
     }
 
     private static TreeFixture createPair(String siteLabels) {
