@@ -69,3 +69,33 @@ Two attempts failed:
 - Transparent huge pages shortened full collections by about a fifth, for 5 MiB more memory. That was too little to change every server's heap.
 
 A full collection takes about 0.25 µs for each live object on this host: 560,000 with 1,000 rooms, and 120 more for each connection. Only a concurrent collector would remove that pause.
+
+## Bursts of connections
+
+A send that met the arrival of 3,840 long polls still took up to 447 ms. A profile and timestamps of each batch of accepts showed no full
+collection in those sends, but these causes:
+
+| Cause | Change |
+|---|---|
+| The send waited for the setup and decoding of every earlier connection, about 65 µs each | Beyond eight connections a poll, `FairAcceptor` only reads the token, in about 23 µs with the accept. The rest is a task of that user. `TCP_DEFER_ACCEPT` makes the token available at the accept |
+| Linux doubles the file descriptor table on demand, and in a process with threads each doubling blocked for 17 to 40 ms. A CPU profile does not show this | The launcher grows the table while it has one thread |
+| The first batch of 1,024 accepts took up to 170 ms and later ones 35 to 80, which suggested interpreted code | The training run has bursts of connections. A token is also looked up only once a poll, which was not measured apart |
+
+The load average was 35 to 55. Runs of 2 s, some of which ended before the burst did:
+
+| Version | Slowest send of each run, ms |
+|---|---|
+| Before | 83, 182, 205, 338, 382, 447 |
+| `FairAcceptor` alone | 157, 211, 245, 326 |
+| The descriptor table alone | 40, 183, 199, 200, 251, 273 |
+| Both | 192, 229, 241, 283 |
+| All changes | 75, 99, 103, 153, 195 |
+
+Six alternating pairs of 4 s, and three simultaneous pairs of 6 s:
+
+| Version | Slowest send of each run, ms |
+|---|---|
+| Before | 140, 244, 281, 214, 264, 396; 215, 189, 204 |
+| All changes | 126, 106, 138, 78, 209, 73; 72, 86, 86 |
+
+With 17,000 idle connections, five simultaneous pairs gave 113 to 309 ms before and 52 to 213 ms after. One more run after the change gave 272 ms.

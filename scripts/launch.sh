@@ -63,6 +63,13 @@ esac
 export MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=262144
 # Compiling the server's hot methods in advance would cost a cluster command a sixth of its CPU time.
 [[ ${1-} != cluster ]] || options+=(-XX:-AOTReplayTraining)
+if [[ ${1-} == server ]]; then
+  # Grows the file descriptor table in advance. Once the process has threads, each doubling blocks accept() for about 30 ms.
+  ulimit -Sn hard
+  descriptor_limit=$(ulimit -n)
+  last_descriptor=$((descriptor_limit > 32768 ? 32767 : descriptor_limit - 1))
+  eval ": $last_descriptor</dev/null"
+fi
 if [[ ${1-} == cluster || ${1-} == demo ]]; then
   # These commands are short, and the server's options and cache halve their CPU time.
   options+=(-cp "$lab_classpath" org.dunmore.weft.lab.LabMain)

@@ -1,6 +1,9 @@
 package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,8 @@ public final class TrainingRun {
     private static final int BACKLOG_MESSAGE_COUNT = 600;
     private static final int LIVE_MESSAGE_COUNT = 150;
     private static final int SEARCH_COUNT = 5;
+    private static final int BURST_COUNT = 12;
+    private static final int CONNECTIONS_PER_BURST = 256;
     private static final String MULTILINGUAL_TEXT = "Water, água, вода, مَاء, ውሃ, 水 💧\n".repeat(100);
 
     /** The gap is one stored pack and a part of another, and its joins are enough conflicts to compile resolution. */
@@ -50,10 +55,32 @@ public final class TrainingRun {
                 sender.post(
                         "/search", Map.of("search_categories", Map.of("room_events", Map.of("search_term", "water"))));
             }
+            for (int index = 0; index < BURST_COUNT; index++) {
+                sendConnectionBurst(receiver, "/sync?since=" + since);
+            }
             federation.createAdminClient("second.invalid").get("/rooms/" + roomId);
             healSplit(federation, roomId, sender, receiver, since);
         }
         System.exit(0);
+    }
+
+    private static void sendConnectionBurst(JsonClient user, String path) throws IOException {
+        URI base = URI.create(user.baseUrl());
+        byte[] request = "GET %s%s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(base.getPath(), path, user.token())
+                .getBytes(StandardCharsets.UTF_8);
+        Socket[] sockets = new Socket[CONNECTIONS_PER_BURST];
+        for (int index = 0; index < sockets.length; index++) {
+            sockets[index] = new Socket(base.getHost(), base.getPort());
+        }
+        for (Socket socket : sockets) {
+            socket.getOutputStream().write(request);
+        }
+        for (Socket socket : sockets) {
+            try (socket) {
+                socket.getInputStream().readAllBytes();
+            }
+        }
     }
 
     /** The servers run in turn, so that their events are concurrent, and then together. */

@@ -70,7 +70,8 @@ public final class HttpServer {
                 intervalMillis,
                 intervalMillis,
                 TimeUnit.MILLISECONDS);
-        return Sockets.openListener(eventLoop, address, channel -> acceptConnection(channel, tls));
+        return Sockets.openListener(
+                eventLoop, address, new FairAcceptor(this), channel -> acceptConnection(channel, tls));
     }
 
     /** Returns the number of open connections. Call it on the event loop. */

@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -77,11 +78,18 @@ public final class Sockets {
                 driver::acceptChannel);
     }
 
-    /** Passes each client's channel accepted on {@code address} to {@code initializer}. Returns the bound address. */
+    /**
+     * Passes each client's channel accepted on {@code address} through {@code acceptor} to {@code initializer}. Returns the
+     * bound address.
+     */
     public static CompletableFuture<InetSocketAddress> openListener(
-            EventLoop eventLoop, InetSocketAddress address, Consumer<SocketChannel> initializer) {
+            EventLoop eventLoop,
+            InetSocketAddress address,
+            ChannelInboundHandler acceptor,
+            Consumer<SocketChannel> initializer) {
         ServerBootstrap bootstrap = new ServerBootstrap()
                 .channel(EpollServerSocketChannel.class)
+                .handler(acceptor)
                 .attr(ClientPoller.IS_CLIENT, true)
                 .childAttr(ClientPoller.IS_CLIENT, true);
         return openListener(eventLoop, address, bootstrap, initializer);

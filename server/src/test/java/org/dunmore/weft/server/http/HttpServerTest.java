@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 class HttpServerTest implements CommitGate {
     private static final HttpLimits LIMITS = new HttpLimits(4, 1000, 200_000, 1 << 20, 60_000);
     private static final int LARGE_BODY_BYTES = 32 << 20;
+    private static final int BURST_CONNECTION_COUNT = 300;
 
     private final EventLoop eventLoop = Sockets.createEventLoop();
     private final Router router = new Router()
@@ -373,6 +374,54 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
+    void connectionBehindBurstOfAnotherUserIsServedBeforeMostAreRegistered() throws Exception {
+        String response = exchangeAfterBurst(1000);
+        assertThat(Integer.parseInt(response.substring(response.lastIndexOf('\n') + 1)))
+                .as("registered connections")
+                .isLessThan(BURST_CONNECTION_COUNT / 2);
+        waitUntil(() -> server.getConnectionCount() == 0 && server.connectionPool.getUsedAmount() == 0);
+    }
+
+    @Test
+    void unregisteredConnectionsCountTowardTheLimit() throws Exception {
+        assertThat(exchangeAfterBurst(20)).startsWith("HTTP/1.1 200");
+        waitUntil(() -> server.scheduler.getTaskCount() == 0 && server.connectionPool.getUsedAmount() == 0);
+    }
+
+    /** Returns the response to a request that follows a burst in the accept queue. Its body is the connection count. */
+    private String exchangeAfterBurst(int maxConnections) throws Exception {
+        router.setClientIdentifier(Request::getAccessToken);
+        router.addRoute("PUT", "/count", request -> {
+            assertThat(request.getBody()).hasSize(1500);
+            assertThat(server.scheduler.getTaskCount()).isLessThan(2 * maxConnections);
+            return createText(Integer.toString(server.getConnectionCount()));
+        });
+        startServer(new HttpLimits(maxConnections, 2000, 200_000, 1 << 20, 60_000));
+        CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
+        CompletableFuture<Void> burstSent = new CompletableFuture<>();
+        eventLoop.execute(() -> {
+            loopBlocked.complete(null);
+            burstSent.join();
+        });
+        loopBlocked.join();
+        ArrayDeque<Socket> sockets = new ArrayDeque<>();
+        try {
+            for (int index = 0; index < BURST_CONNECTION_COUNT; index++) {
+                sockets.add(sendRequest("GET /echo/literal HTTP/1.1\r\nAuthorization: Bearer @a\r\n\r\n"));
+            }
+            sockets.add(sendRequest("PUT /count HTTP/1.0\r\nauthorization: Bearer @b\r\ncontent-length: 1500\r\n\r\n"
+                    + "x".repeat(1500)));
+            burstSent.complete(null);
+            return readText(sockets.getLast());
+        } finally {
+            burstSent.complete(null);
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void pathAndQueryMustBeUtf8() throws IOException {
         router.addRoute("GET", "/query", request -> createText(request.getQueryParameter("text")));
         startServer(LIMITS);
@@ -425,6 +474,24 @@ class HttpServerTest implements CommitGate {
                         }
                     })
                     .isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void tlsHandshakeBehindBurstKeepsItsFirstBytes() throws Exception {
+        startTlsServer(HttpLimits.DEFAULT);
+        SSLContext client = SSLContext.getInstance("TLSv1.3");
+        client.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        var _ = eventLoop.submit(() -> {
+            Thread.sleep(500);
+            return null;
+        });
+        for (int index = 0; index < 20; index++) {
+            sendRequest("x").close();
+        }
+        try (Socket socket = client.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream().write("GET /echo/literal HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+            assertThat(readText(socket)).endsWith("literal");
         }
     }
 

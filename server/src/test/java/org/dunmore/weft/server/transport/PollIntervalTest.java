@@ -108,6 +108,7 @@ class PollIntervalTest implements IoHandlerContext {
             socket.connect(Sockets.openListener(
                             eventLoop,
                             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                            new ChannelInboundHandlerAdapter(),
                             channel -> channel.pipeline().addLast(echoHandler))
                     .get());
             while (!readByClientPoller.get() && !Thread.interrupted()) {
