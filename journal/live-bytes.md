@@ -19,7 +19,7 @@ Delivery p99 fell from 2.0 to 0.8 s, and its median rose from 27 to 42 ms. The c
 large room may first announce after 50 to 100 s, where it took 12 to 35.
 
 Eight real servers on two sites, 600 ms apart, with six rooms and 300 messages a second for 15 s, sent 1,001 bytes a message at 9055715 and 305 at
-42af074, in one run each. The simulator gives 120 for the same file. That difference was not traced, so the table may understate real bytes.
+42af074, in one run each. The simulator gives 120 for the same file. In a steady state the real servers send about 160 ([live-cpu.md](live-cpu.md#bytes-between-sites)).
 `field-federation.json` did not finish in the simulator within 15 minutes.
 
 ## Why the coding has no state
