@@ -67,6 +67,13 @@ final class InboundStreams {
         return shared.trialBudget;
     }
 
+    /** Discards what {@code connection} has in flight, unless another room is catching up through it. */
+    void discardUnwantedInput(Connection connection, String cause) {
+        if (!shared.streams.hasTransfer(connection)) {
+            connection.discardInput(cause);
+        }
+    }
+
     int countServersOnLinkTo(Peer peer) {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }

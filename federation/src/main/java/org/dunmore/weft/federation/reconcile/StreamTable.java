@@ -37,6 +37,11 @@ final class StreamTable {
         buffers.recordStreamClosed(stream.connection);
     }
 
+    boolean hasTransfer(Connection connection) {
+        return streams.values().stream()
+                .anyMatch(stream -> stream.connection.equals(connection) && stream.expectsMore());
+    }
+
     /** Hands a message to its stream, and returns false if it has none, as after a cancellation. */
     boolean routeMessage(Connection connection, Message message) {
         InboundStream stream = switch (message) {

@@ -189,8 +189,8 @@ public final class Subscription implements InboundStream.Listener {
             restartStream();
             // An offer states no size, so its gap may be large.
             if (!source.hasTarget() && source.getReason() != FetchReason.OFFER) {
-                stream.connection.discardInput(
-                        "it announced no gap, but sends a pack of " + chunk.packLength() + " bytes");
+                streams.discardUnwantedInput(
+                        stream.connection, "it announced no gap, but sends a pack of " + chunk.packLength() + " bytes");
             }
             return false;
         }
