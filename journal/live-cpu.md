@@ -29,8 +29,10 @@ $run scenarios/capacity/clients.json --sync-clients all   # waits of 4 and 20 s
 | `live-receive.json` | µs an event | 820, 819 | 753, 655 |
 | The same, forced into a saturated catch-up, before clients were polled apart | µs an event | | 339, 335 |
 | 2,500 sends and 2,500 imports a second, one core | Confirm p99 of the median window, ms | 85, 62 | 54, 63 |
+| The same at `cff942e`, on a quieter host | | | 28 |
 | 5,000 of each, two cores | Confirm p99 of six windows, s | 0.7 rising to 2.0 | 0.6, 0.7, 1.3, 1.0, 0.4, 0.1 |
 | 5,000 clients, 5,000 deliveries a second | µs a delivery; delivery p50 and p99, ms | 155; 17, 149 | 153; 21, 231 |
+| The same at `cff942e`, on a quieter host | | 141; 10, 100 | 135; 11, 115 |
 
 ## Why an event is expensive
 
