@@ -104,6 +104,16 @@ class RegistrationTest {
         anonymous.get("/register/available?username=bo").assertOk();
     }
 
+    @Test
+    void aPowerLevelReservesTheNameAfterABanAndAnUnban() {
+        ApiFixture.User amal = server.registerUser("amal");
+        String roomId = amal.createRoom("{'power_level_content_override':{'users':{'@bo:a.test':90}}}");
+        for (String action : List.of("/ban", "/unban")) {
+            amal.post("/rooms/" + roomId + action, "{'user_id':'@bo:a.test'}").assertOk();
+            anonymous.get("/register/available?username=bo").assertError(400, "M_USER_IN_USE");
+        }
+    }
+
     private static String createTokenRequest(String name, String token) {
         return "{'username':'%s','password':'secret','auth':{'type':'m.login.registration_token','token':'%s'}}"
                 .formatted(name, token);

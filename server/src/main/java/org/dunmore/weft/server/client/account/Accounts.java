@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -163,7 +164,9 @@ public final class Accounts {
                         Objects::nonNull,
                         StateEvent::getReplacedEvent)
                 .toList();
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
         return memberEvents.isEmpty()
+                || levels.getUserLevel(userId) > levels.getDefaultUserLevel()
                 || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
     }
 
