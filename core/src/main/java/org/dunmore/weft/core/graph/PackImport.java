@@ -224,9 +224,7 @@ public final class PackImport {
         }
         if (proof == null) {
             if (!registry.getErasureCodes().isAccepted(ErasureCodes.createCode(id, verifiable, body.content()))) {
-                throw new MalformedDataException(
-                        "event " + id
-                                + " is erased without its origin's proof; if the sender's operator erased it, pass their code to \"weft erase --accept\"");
+                throw new UnprovenErasureException(id);
             }
             return;
         }

@@ -2,16 +2,17 @@ package org.dunmore.weft.federation.admission;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** The servers that fork their chain in one room more often than restores explain. Their signatures prove it. */
+/** The keys that fork their chain in one room more often than restores explain. Their signatures prove it. */
 public final class ForkFloods {
     private static final long MEMORY_MILLIS = 3_600_000;
 
     private final Room room;
-    private final Map<String, Long> lastForkMillis = new HashMap<>();
+    private final Map<ServerKey, Long> lastForkMillis = new HashMap<>();
     private int checkedBranchCount;
 
     public ForkFloods(Room room) {
@@ -19,14 +20,14 @@ public final class ForkFloods {
         checkedBranchCount = room.getChains().getBranchCount();
     }
 
-    /** Returns whether the room has stored such a fork of {@code serverName}, from any peer, within the last hour. */
-    public boolean isFlooding(String serverName, long now) {
+    /** Returns whether the room has stored such a fork of {@code key}, from any peer, within the last hour. */
+    public boolean isFlooding(ServerKey key, long now) {
         for (; checkedBranchCount < room.getChains().getBranchCount(); checkedBranchCount++) {
             Origin origin = room.getChains().getBranch(checkedBranchCount).getOrigin();
             if (origin.getBranches().size() > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
-                lastForkMillis.put(origin.getCertificate().name(), now);
+                lastForkMillis.put(origin.getCertificate().key(), now);
             }
         }
-        return now - lastForkMillis.getOrDefault(serverName, Scheduler.DISTANT_PAST) < MEMORY_MILLIS;
+        return now - lastForkMillis.getOrDefault(key, Scheduler.DISTANT_PAST) < MEMORY_MILLIS;
     }
 }

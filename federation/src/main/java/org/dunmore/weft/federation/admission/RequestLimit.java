@@ -20,6 +20,11 @@ public final class RequestLimit {
 
     private final TokenBucket tokens = new TokenBucket(REQUESTS_PER_SECOND, REQUEST_BURST);
 
+    /** Returns how long a sender waits after an announcement of {@code tipCount} tips, to spend half of the rate on tips. */
+    public static long getTipDelayMillis(int tipCount) {
+        return 2 * 1000L * LONG_ROUND_TRIP_WEIGHT * (tipCount / TIPS_PER_REQUEST) / REQUESTS_PER_SECOND;
+    }
+
     /** Counts {@code message}, and returns false if the peer has exceeded the limit. An honest peer can have dozens of offers, so those count only {@code onProbation}. */
     public boolean admitMessage(RoomMessage message, boolean longRoundTrip, boolean onProbation, long now) {
         int requestCount = switch (message) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.FairQueue;
@@ -129,6 +130,11 @@ public final class Peer {
     /** Returns whether there is no connection, and the last attempt failed or there is no address to try. */
     public boolean isUnreachable() {
         return connection == null && (failureCount > 0 || descriptor == null);
+    }
+
+    /** Returns the key of the peer's latest descriptor, or null if none is known. */
+    public @Nullable ServerKey findCurrentKey() {
+        return descriptor == null ? null : descriptor.certificate().key();
     }
 
     boolean hasFailed() {

@@ -6,6 +6,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
+import org.dunmore.weft.core.graph.UnprovenErasureException;
 import org.dunmore.weft.federation.admission.RateMeter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.SiteMap;
@@ -53,6 +54,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         void restartStream();
 
         void resynchronizeStream(String cause);
+
+        /** Suspends the peer in this room, for a cause that an honest peer can have too. */
+        void recordUnprovenFault(String cause);
 
         void recordProvenFault(String cause);
     }
@@ -356,6 +360,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             String cause = "sent an invalid pack: " + e.getMessage();
             if (LivePackCodec.isLivePack(item.bytes) && isCaughtUp()) {
                 listener.resynchronizeStream(cause);
+            } else if (e instanceof UnprovenErasureException) {
+                listener.recordUnprovenFault(cause);
             } else {
                 listener.recordProvenFault(cause);
             }

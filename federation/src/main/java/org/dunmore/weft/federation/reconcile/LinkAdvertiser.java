@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.RequestLimit;
 import org.dunmore.weft.federation.fetch.FetchTarget;
 import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
@@ -59,6 +60,10 @@ final class LinkAdvertiser {
 
     private boolean announcedAllTips;
     private long postponedUntilMillis;
+
+    /** Until then, many tips would exceed the peer's {@link RequestLimit}. Like that limit, it outlasts a connection. */
+    private long nextFullListMillis = Scheduler.DISTANT_PAST;
+
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
     LinkAdvertiser(LocalRoom local, UpdateTimer timer, InboundStreams inboundStreams, LinkState link) {
@@ -209,7 +214,8 @@ final class LinkAdvertiser {
         int growth = room.getLength() - announcedLength;
         List<EventId> tips = new ArrayList<>(listTips());
         // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.
-        int maxCount = growth > 0 && lastAnnounceMillis != Scheduler.DISTANT_PAST ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
+        boolean busy = growth > 0 && lastAnnounceMillis != Scheduler.DISTANT_PAST;
+        int maxCount = busy || now < nextFullListMillis ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
         announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
@@ -218,6 +224,9 @@ final class LinkAdvertiser {
             // Each link takes another sample, so together they cover all tips.
             Collections.rotate(tips, (int) (link.getJitter() * tips.size()));
             tips.subList(LAST_RESORT_TIP_COUNT, tips.size()).clear();
+        }
+        if (peer.isOverWan() && tips.size() > BUSY_TIP_COUNT) {
+            nextFullListMillis = now + RequestLimit.getTipDelayMillis(tips.size());
         }
         current.getBatch()
                 .addMessage(

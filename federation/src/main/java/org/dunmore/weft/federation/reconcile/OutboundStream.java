@@ -168,10 +168,14 @@ final class OutboundStream implements Connection.StreamWorker {
             cost += updateRights();
             if (couldRead && !mayRead && pendingPack != null) {
                 // The holdings already include the unsent pack, so the peer must subscribe again for its removal.
-                close();
-                connection.sendMessage(new StreamStatus(request.streamId(), Status.FORBIDDEN));
+                closeWithStatus(Status.FORBIDDEN);
                 return cost;
             }
+        }
+        if (pendingPack == null && holdings.hasDiverged()) {
+            // The next pack could hold events that the peer's heads exclude, which it would take for a replay.
+            closeWithStatus(Status.DIVERGED);
+            return cost;
         }
         if (pendingPack == null
                 && cursor < getLimit()
@@ -189,6 +193,11 @@ final class OutboundStream implements Connection.StreamWorker {
                     new StreamStatus(request.streamId(), canServe() ? Status.CAUGHT_UP : Status.FORBIDDEN));
         }
         return cost;
+    }
+
+    private void closeWithStatus(Status status) {
+        close();
+        connection.sendMessage(new StreamStatus(request.streamId(), status));
     }
 
     private boolean hasStaleRights() {

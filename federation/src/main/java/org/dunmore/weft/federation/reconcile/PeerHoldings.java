@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.wire.Message.ChainLength;
  * The events that a peer holds, as far as this server can tell.
  *
  * <p>A head beyond this server's only branch of an origin is assumed to extend that branch. If a fork makes that wrong,
- * the peer finds parents or tips missing, and subscribes again with exact heads.
+ * either side notices, and the peer subscribes again with exact heads.
  */
 final class PeerHoldings {
     private static final int LOOKUP_COST = 100;
@@ -27,9 +27,13 @@ final class PeerHoldings {
 
     private final Room room;
     private final EventSet events;
-    private final Map<ServerKey, Integer> sequencesOfUnknownOrigins = new HashMap<>();
     private final Set<ServerKey> exactOrigins = new HashSet<>();
+
+    /** The heads without a locator that this server lacked at the subscription. */
+    private final Map<ServerKey, Head> assumedHeads = new HashMap<>();
+
     private int checkedOriginCount;
+    private int checkedBranchCount;
     private int lastHeadPosition = -1;
     private boolean diverged;
     private long cost;
@@ -38,6 +42,7 @@ final class PeerHoldings {
         this.room = room;
         events = new EventSet(room);
         checkedOriginCount = room.getChains().getOrigins().size();
+        checkedBranchCount = room.getChains().getBranchCount();
         heads.forEach(this::addHead);
         events.addCitedBranches();
         if (room.getChains().getOrigins().stream().anyMatch(HeadsBuilder::omitsBranches)) {
@@ -46,8 +51,17 @@ final class PeerHoldings {
         cost += 5L * heads.size() + room.getChains().getBranchCount();
     }
 
-    /** Returns whether a head lies on a branch that this server lacks, with no locator to find the fork. */
+    /** Returns whether a head lies on a branch that this server lacks, with no locator to find the fork. A later fork can reveal that. */
     boolean hasDiverged() {
+        for (; checkedBranchCount < room.getChains().getBranchCount(); checkedBranchCount++) {
+            Origin origin = room.getChains().getBranch(checkedBranchCount).getOrigin();
+            Head head = origin.getBranches().size() > 1
+                    ? assumedHeads.remove(origin.getCertificate().key())
+                    : null;
+            if (head != null) {
+                addHead(head);
+            }
+        }
         return diverged;
     }
 
@@ -60,10 +74,9 @@ final class PeerHoldings {
         List<Origin> origins = room.getChains().getOrigins();
         for (; checkedOriginCount < origins.size(); checkedOriginCount++) {
             Origin origin = origins.get(checkedOriginCount);
-            Integer sequence =
-                    sequencesOfUnknownOrigins.remove(origin.getCertificate().key());
-            if (sequence != null && origin.getBranches().size() == 1) {
-                events.addPrefix(origin.getLatestBranch().getIndex(), sequence);
+            Head head = assumedHeads.get(origin.getCertificate().key());
+            if (head != null && origin.getBranches().size() == 1) {
+                events.addPrefix(origin.getLatestBranch().getIndex(), head.sequence());
             }
         }
         return events;
@@ -89,7 +102,7 @@ final class PeerHoldings {
         Origin origin = room.getChains().findOrigin(head.origin());
         if (origin == null) {
             if (!head.exact()) {
-                sequencesOfUnknownOrigins.put(head.origin(), head.sequence());
+                assumedHeads.put(head.origin(), head);
             }
             return;
         }
@@ -99,6 +112,7 @@ final class PeerHoldings {
             lastHeadPosition = Math.max(lastHeadPosition, latest.getHeadPosition());
         } else if (origin.getBranches().size() == 1 && head.sequence() > latest.getHeadSequence()) {
             if (!head.exact()) {
+                assumedHeads.put(head.origin(), head);
                 events.addPrefix(latest.getIndex(), head.sequence());
                 lastHeadPosition = Math.max(lastHeadPosition, latest.getHeadPosition());
             }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.federation.admission.ForkFloods;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
@@ -151,7 +152,9 @@ final class RoomFetcher implements Subscription.Listener {
 
     @Override
     public boolean checkForkFlood(Peer peer, long now) {
-        boolean flooded = forkFloods.isFlooding(peer.getName(), now);
+        // Another server may hold a former key of the peer.
+        ServerKey key = peer.findCurrentKey();
+        boolean flooded = key != null && forkFloods.isFlooding(key, now);
         if (flooded) {
             peer.recordProvenFault(now);
         }

@@ -38,6 +38,7 @@ final class StreamJudge {
     private final RateComparison rates = new RateComparison();
     private final IntSet sampledPositions = new IntOpenHashSet(0);
     private Standing standing = Standing.UNKNOWN;
+    private boolean headsComplete;
 
     StreamJudge(LocalRoom local, LinkState link) {
         this.local = local;
@@ -45,6 +46,11 @@ final class StreamJudge {
         openedLength = local.room().getLength();
         duplicates =
                 new DuplicateMeter(openedLength, local.getNow() + link.getPeer().getRoundTripMillis());
+    }
+
+    /** Sets whether the heads exclude all stored events of unforked origins. Locators and truncated lists exclude less. */
+    void setHeadsComplete(boolean complete) {
+        headsComplete = complete;
     }
 
     Standing getStanding() {
@@ -84,12 +90,8 @@ final class StreamJudge {
         return 2 * packImport.getNewCount() >= eventCount;
     }
 
-    /**
-     * Returns whether a pack repeats a duplicate of this stream, or has events that the heads excluded.
-     *
-     * @param hadLocators whether the heads had locators for unforked origins, which exclude less
-     */
-    boolean checkReplay(PackImport packImport, boolean hadLocators) {
+    /** Returns whether a pack repeats a duplicate of this stream, or has events that the heads excluded. */
+    boolean checkReplay(PackImport packImport) {
         IntList positions = packImport.getDuplicatePositions();
         if (positions.isEmpty()) {
             return false;
@@ -107,7 +109,7 @@ final class StreamJudge {
         }
         excludedOrigins.removeIf(origin -> origin.getBranches().size() > 1);
         // A fork that only the peer knows explains one origin.
-        return repeated || (!hadLocators && excludedOrigins.size() > 1);
+        return repeated || (headsComplete && excludedOrigins.size() > 1);
     }
 
     private boolean hasDuplicateStoredSinceOpening(PackImport packImport) {

@@ -227,8 +227,7 @@ public final class Subscription implements InboundStream.Listener {
         countedWhileRemoved = removed;
         if (unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
             if (!removed) {
-                budget.recordFault(local.getNow(), 1, cause);
-                suspendPeer();
+                recordUnprovenFault(cause);
             } else {
                 // A member rightly withholds what it announced before it learned of this server's removal.
                 link.announcedTips.clear();
@@ -243,6 +242,12 @@ public final class Subscription implements InboundStream.Listener {
             restartBackoff.recordFailure(local.getNow());
         }
         timer.wakeNow();
+    }
+
+    @Override
+    public void recordUnprovenFault(String cause) {
+        budget.recordFault(local.getNow(), 1, cause);
+        suspendPeer();
     }
 
     /** The peer can repeat the fault at each server that shares this one's link, so the suspension scales with them. */
@@ -292,7 +297,7 @@ public final class Subscription implements InboundStream.Listener {
             listener.handleWonTrial(peer);
         }
 
-        if (stream.judge.checkReplay(packImport, !suspectedForkOrigins.isEmpty())
+        if (stream.judge.checkReplay(packImport)
                 && budget.recordReplay((long) byteCount * streams.countServersOnLinkTo(peer), now)) {
             recordProvenFault("replayed events that the subscription had excluded");
             return;
@@ -424,6 +429,7 @@ public final class Subscription implements InboundStream.Listener {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
         List<Head> heads = HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins);
+        inbound.judge.setHeadsComplete(suspectedForkOrigins.isEmpty() && heads.size() < Head.MAX_COUNT);
         // On a fast path a whole window arrives before the first pack shows that the trial has lost.
         int creditBytes = source.isOnTrial() && FetchScheduler.hasShortPath(peer)
                 ? inbound.withholdCredit()

@@ -49,7 +49,7 @@ class ForksOverSlowLinkTest {
 
     /** Server 2 suspends its only neighbor, so each fetches a copy of 21 s. A discarded pack of 4,096 forks adds 8 s. */
     @ParameterizedTest
-    @ValueSource(ints = {13, 45})
+    @ValueSource(ints = {1, 13, 45})
     void forksReachAServerWhoseOnlyNeighborIsHostile(int seed) {
 
         Simulation simulation = new Simulation(seed, 6);

@@ -253,6 +253,27 @@ class ErasureTest {
         fixture.awaitConvergence(0, 1, 3, 4);
     }
 
+    @Test
+    void anOperatorsErasureDoesNotDelayTheServersOtherRooms() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getServers().forEach(server -> server.setSite(server.getIndex() == 2 ? "east" : "west"));
+        Fixture fixture = Fixture.createFixture(simulation, 3);
+        Fixture otherRoom = new Fixture(simulation, simulation.createRoom(simulation.selectServers(0, 2)));
+        fixture.splitNetwork(2);
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitConvergence(0, 1);
+        fixture.getServer(1).kill();
+        redactEvent(fixture, 0, target);
+        eraseLocally(fixture, 0, target, null);
+        fixture.getNetwork().healNetwork();
+        simulation.runUntil(
+                () -> !fixture.getServer(2).getNode().getSuspensions().isEmpty(),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "server 2 has not refused the erased event");
+
+        assertThat(otherRoom.awaitEvent(0, otherRoom.sendMessages(2, 3000))).isLessThan(2000);
+    }
+
     private static EventId sendEvent(
             Fixture fixture, int index, String type, @Nullable String stateKey, String content) {
         SimulatedUser user = fixture.getUser(index);
