@@ -1,5 +1,6 @@
 package org.dunmore.weft.server;
 
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,11 @@ public final class Server implements AutoCloseable {
     public void runUntilShutdown() {
         HeapGrowthLimiter.startThread(() -> instance.isCatchingUp());
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        try {
+            StartupPages.releasePages();
+        } catch (IOException e) {
+            LOG.warn("The file pages that the start has read stay resident", e);
+        }
         terminated.join();
     }
 
