@@ -1,5 +1,7 @@
 package org.dunmore.weft.server;
 
+import java.util.function.LongSupplier;
+
 /**
  * Decides from samples of the heap when a full collection is due: when the heap has grown, and earlier outside a catch-up.
  * A catch-up then starts with free space in the old generation, and is rarely interrupted. See journal/jvm-options.md.
@@ -20,6 +22,14 @@ final class CollectionPolicy {
     /** The growth beyond the initial heap that a catch-up may cause without a collection. A gap of 200,000 events needs less. */
     static final long CATCH_UP_RESERVE_BYTES = 16 << 20;
 
+    /**
+     * The resident memory beyond the initial heap at which that reserve ends. The default heap makes this 244 MiB, which
+     * leaves 12 MiB of the limit of 256 for one more promotion and for native buffers.
+     */
+    static final long MAX_RESIDENT_OVERHEAD_BYTES = 158 << 20;
+
+    private final LongSupplier residentBytes;
+    private final long catchUpResidentBytes;
     private final long catchUpTotalBytes;
     private long catchUpEndNanos;
     private long acceptedTotalBytes;
@@ -31,7 +41,9 @@ final class CollectionPolicy {
 
     private long earliestNanos;
 
-    CollectionPolicy(long totalBytes, long nowNanos) {
+    CollectionPolicy(long totalBytes, LongSupplier residentBytes, long nowNanos) {
+        this.residentBytes = residentBytes;
+        catchUpResidentBytes = totalBytes + MAX_RESIDENT_OVERHEAD_BYTES;
         acceptedTotalBytes = totalBytes;
         catchUpTotalBytes = totalBytes + CATCH_UP_RESERVE_BYTES;
         catchUpEndNanos = nowNanos;
@@ -45,7 +57,8 @@ final class CollectionPolicy {
         }
         lastUsedBytes = usedBytes;
         if (nowNanos - catchUpEndNanos < 0) {
-            return totalBytes > Math.max(acceptedTotalBytes, catchUpTotalBytes);
+            return totalBytes > acceptedTotalBytes
+                    && (totalBytes > catchUpTotalBytes || residentBytes.getAsLong() > catchUpResidentBytes);
         }
         // A pause delays every message that this server relays, so a heap with space for a gap is left alone.
         boolean hasSpaceForGap = retainedBytes < totalBytes / 2;

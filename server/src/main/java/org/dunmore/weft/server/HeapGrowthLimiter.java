@@ -1,8 +1,12 @@
 package org.dunmore.weft.server;
 
+import java.io.IOException;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,6 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 final class HeapGrowthLimiter {
     private static final int MAX_CHECK_INTERVAL_MILLIS = 100;
+    private static final String RESIDENT_FIELD = "VmRSS:";
 
     private HeapGrowthLimiter() {}
 
@@ -24,7 +29,8 @@ final class HeapGrowthLimiter {
     private static void runCollections(BooleanSupplier catchingUp) {
         Runtime runtime = Runtime.getRuntime();
         ReferenceQueue<Object> queue = new ReferenceQueue<>();
-        CollectionPolicy policy = new CollectionPolicy(runtime.totalMemory(), System.nanoTime());
+        CollectionPolicy policy =
+                new CollectionPolicy(runtime.totalMemory(), HeapGrowthLimiter::readResidentBytes, System.nanoTime());
         try {
             while (true) {
                 // The next collection clears this reference, unless it promotes it first; the timeout covers that.
@@ -46,6 +52,19 @@ final class HeapGrowthLimiter {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns {@link Long#MAX_VALUE}, which forfeits a catch-up's reserve, if no file can be opened. */
+    static long readResidentBytes() {
+        try {
+            String status = Files.readString(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1);
+            int startIndex = status.indexOf(RESIDENT_FIELD) + RESIDENT_FIELD.length();
+            return Long.parseLong(status.substring(startIndex, status.indexOf(" kB", startIndex))
+                            .strip())
+                    << 10;
+        } catch (IOException e) {
+            return Long.MAX_VALUE;
         }
     }
 

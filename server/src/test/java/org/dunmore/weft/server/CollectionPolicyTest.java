@@ -11,7 +11,24 @@ class CollectionPolicyTest {
     private static final long PAUSE_NANOS = 100_000_000;
     private static final long EARLIEST_NANOS = (CollectionPolicy.MIN_INTERVAL_PER_PAUSE + 1) * PAUSE_NANOS;
 
-    private final CollectionPolicy policy = new CollectionPolicy(TOTAL_BYTES, 0);
+    private long residentBytes;
+    private final CollectionPolicy policy = new CollectionPolicy(TOTAL_BYTES, () -> residentBytes, 0);
+
+    @Test
+    void catchUpReserveEndsAtResidentLimit() {
+        policy.recordCatchUp(0);
+        residentBytes = TOTAL_BYTES + CollectionPolicy.MAX_RESIDENT_OVERHEAD_BYTES;
+        assertThat(policy.isCollectionDue(TOTAL_BYTES + MIB, 70 * MIB, 1)).isFalse();
+
+        residentBytes++;
+        assertThat(policy.isCollectionDue(TOTAL_BYTES, 70 * MIB, 2)).isFalse();
+        assertThat(policy.isCollectionDue(TOTAL_BYTES + MIB, 70 * MIB, 3)).isTrue();
+    }
+
+    @Test
+    void readsResidentMemoryInBytes() {
+        assertThat(HeapGrowthLimiter.readResidentBytes()).isBetween(16L << 20, 64L << 30);
+    }
 
     @BeforeEach
     void recordFirstCollection() {
