@@ -88,6 +88,9 @@ final class NeighborSelector {
 
         boolean orphaned = usable.stream().allMatch(peer -> demotions.isDemoted(peer, now));
         DialPriority parentPriority = getParentPriority();
+        if (orphaned && !failed.isEmpty()) {
+            planner.prioritizePeer(failed.getFirst());
+        }
         for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
             // The top server of a site must find a candidate in it before a gap starts to cross from another site.
             boolean likelyParent = orphaned

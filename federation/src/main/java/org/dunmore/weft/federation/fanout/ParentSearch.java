@@ -93,6 +93,7 @@ final class ParentSearch {
             }
         }
         connecting.forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
+        connecting.stream().findFirst().ifPresent(planner::prioritizePeer);
         return null;
     }
 

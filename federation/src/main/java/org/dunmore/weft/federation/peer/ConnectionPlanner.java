@@ -102,6 +102,11 @@ public final class ConnectionPlanner {
         }
     }
 
+    /** Puts the requests for {@code peer} before the other urgent ones, because a room without a parent waits for it. */
+    public void prioritizePeer(Peer peer) {
+        getNeed(peer).orphanLeaseEndMillis = scheduler.getNow() + LEASE_MILLIS;
+    }
+
     /** Returns whether a heal is running that began after the last failed dial of {@code peer}. */
     public boolean hasFailedBeforeHeal(Peer peer) {
         return peer.getLastFailedAttemptMillis() < uplink.getHealStartMillis() && uplink.isHealing(scheduler.getNow());
@@ -233,6 +238,7 @@ public final class ConnectionPlanner {
             }
         }
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
+                .thenComparing(candidate -> now >= candidate.need.orphanLeaseEndMillis)
                 .thenComparing(candidate -> candidate.priority != DialPriority.FIRST_LAZY || candidate.need.isRetry())
                 .thenComparingDouble(candidate -> -candidate.waitRatio));
         for (Candidate candidate : candidates) {

@@ -55,6 +55,9 @@ final class DialNeed {
 
     /** When a {@link DialPriority#GAP} request expires. It outlasts an answered probe, for the connection that follows. */
     long gapLeaseEndMillis;
+    /** Until when a room without a parent waits for this peer. */
+    long orphanLeaseEndMillis;
+
     /** When another peer of this one's site last recovered. */
     long siteRecoveredMillis = Scheduler.DISTANT_PAST;
 
