@@ -97,3 +97,15 @@ through a relay. `AttackBenchmark 1`, the largest honest node at the end of the 
 Part of that is caches, which are bounded. Branches and state events are not: colluders can add them for as long as they keep their keys. The worst delivery through a relay had been 4,620 ms
 before the changes for congested links; I did not trace the difference. After the fix of the congestion estimate it was 2,310 ms, and the five
 rows retained 0.42, 1.66, 2.47, 8.00 and 12.72 MiB.
+
+## Honest servers on probation
+
+Probation slows a server's gaps in all rooms, so its evidence must be impossible for an honest server. A review found four kinds that were not.
+The random runs had found none of them.
+
+| Evidence | Honest cause | Effect in the simulator | Change |
+|---|---|---|---|
+| Too many requests | 60 servers that send at once every 4 s announce 60 tips | At least three refusals in 100 s | The sender paces its lists. A higher limit would have let floods cost more |
+| An invalid pack | An operator's erasure | 3,000 events of another room took 17 s, not under 2 | It suspends only in its room |
+| Over 32 forks | Another server holds a replaced key | 17 s likewise | Forks count by key, not by name |
+| A replay | Two origins fork after the subscription, or its heads had locators or were truncated | Found by reading; not reproduced between servers | The source ends the stream, and the receiver remembers what its heads excluded |

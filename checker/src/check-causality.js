@@ -49,6 +49,7 @@ export function findUndoneChanges(graph, frontier) {
     );
   }
 
+  const hasLegacyEvent = history.some((event) => event.isLegacy);
   for (const event of history) {
     const readLists = table.listAuthKeys(event).map((keyIndex) => eventsByKey.get(keyIndex) ?? []);
     /** @param {StateEvent} other */
@@ -58,7 +59,7 @@ export function findUndoneChanges(graph, frontier) {
       [...readLists, eventsByKey.get(event.keyIndex) ?? []].some((list) => list.findLast(isConcurrent))
     ) {
       contested.add(event);
-    } else if (!isAlwaysAuthorized(event, table.listAuthKeys(event), [])) {
+    } else if (hasLegacyEvent && !isAlwaysAuthorized(event, table.listAuthKeys(event), [])) {
       resetDependent.add(event);
     }
   }
