@@ -95,3 +95,49 @@ bits, and now have chunks of 512. Of that gain, the chunks and a lower `MaxHeapF
 That ratio is now 25% instead of 35%. It matters above 63 MB of live data, and trades memory for more frequent full collections. In a `federation`
 run before these two changes, live data was 55 MB at the median and 80 at most, and the highest peak 262 MiB. The open segments of all rooms
 are still in the heap, without a common limit.
+
+## Resident memory by cause
+
+**Problem.** With 400 servers, `d435927` peaked at 261–270 MiB, and later changes added memory outside the heap.
+
+The table has MiB from `/proc/PID/smaps`. The `heal-pair` columns are the larger server at its highest sample, in one run each with Native
+Memory Tracking. The last column is one of 400 servers in `federation`.
+
+| Mapping | `heal-pair`, `d435927` | `heal-pair`, before the changes below | `federation` |
+|---|---|---|---|
+| Heap | 69.4 | 72.0 | 110.0, with 65 live |
+| Ahead-of-time cache | 53.2 | 54.4 | 53.4 |
+| Libraries and other files | 36.2 | 38.1 | 40.6 |
+| malloc's heap | 26.2 | 26.4 | 34.9 |
+| Compiled code | 8.7 | 9.4 | 11.6 |
+| Metaspace, stacks and large blocks | 8.4 | 14.8 | 21.2 |
+
+Memory outside the heap had grown by 10 MiB. Metaspace has 3.4 of them, probably for the method profiles that a request for C2 creates. The JVM's data about
+compiled code has 0.6, and three more threads 0.3. About 2.5 MiB of anonymous mappings are unexplained. malloc's heap rises by up to 9 MiB for a few seconds
+in a heal. The compilers' arenas peak at 7 MiB in both versions: the largest compilations are those of C1, not the digest's in C2.
+
+| Change | Gain | Kept |
+|---|---|---|
+| `StartupPages` releases the read-only pages of the cache and three libraries once, after the start | 7.7 MiB: 6.6 of libraries and 1 of the cache. The pages stay in the page cache, so this lowers the resident set but frees no memory by itself | Yes |
+| Netty's unpooled allocator | About 3 MiB. With the next row it gained 3.7, as the mean of four servers under load | Yes |
+| Smaller method profiles (`TypeProfileLevel=0`, `TypeProfileWidth=0`, `-ProfileExceptionHandlers`) | 0.5 MiB | No |
+| A catch-up's heap reserve ends at 244 MiB resident | Not measured: small scenarios stay below that. It can gain up to 16 MiB, for an earlier full collection. Twelve of thirteen sampled servers of `federation`, with 100 and 400 servers, had their largest heap at the end of the reserve | Yes |
+| No ahead-of-time cache | About 11 MiB | No: the start takes a second longer |
+
+**Wrong guess.** I expected most of the cache's 31 read-only MiB to stay released. Two seconds later 29 were resident again, probably because Linux
+maps the cached neighbors of each page that faults. A narrower training would gain little: a server in a heal loads 90% of the classes that the cache preloads.
+
+The three kept changes together, alternating on an idle machine with 32 cores:
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `heal-pair --fill-rate=20000 --concurrent-fills`, six runs | Peak MiB | 222 (211–233) | 203 (197–221) |
+| | Heal, s | 0.88 (0.81–0.92) | 0.86 (0.78–0.94) |
+| `capacity-live`, three runs | Peak MiB | 173 | 163–164 |
+| | CPU, s | 52.3–55.0 | 51.4–53.1 |
+| | Confirm p99, ms | 8.7–10.5 | 8.5–8.9 |
+| Two servers, 300 syncing clients, 500 messages a second, three runs | Peak MiB | 166–167 | 155–157 |
+| | CPU, s | 27.8–28.8 | 27.2–28.1 |
+| | Confirm p99, ms | 27–37 | 31–45 |
+
+The peak of `heal-pair` varies by over 20 MiB between runs, so the dependable gain is 10 MiB. A server with more than about 65 MiB of live data will still exceed 256 MiB.
