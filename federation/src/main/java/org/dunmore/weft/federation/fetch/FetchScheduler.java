@@ -218,7 +218,9 @@ public final class FetchScheduler {
     private boolean isUnusedLinkWorthTrying(Candidate candidate, FetchTarget target, RoomState room, long now) {
         Peer peer = candidate.source.getPeer();
         boolean goodputKnown = now - candidate.missingSinceMillis >= peer.getPeriodMillis();
-        return room.unusedSites.contains(peer.getSite())
+        // Sites on one local network have no links that could differ.
+        return peer.isOverWan()
+                && room.unusedSites.contains(peer.getSite())
                 && !room.relaysBusy
                 && target.estimateRemainingMillis(now) > 2 * peer.getPeriodMillis()
                 && (goodputKnown
