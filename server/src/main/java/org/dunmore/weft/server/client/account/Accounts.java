@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -165,8 +166,10 @@ public final class Accounts {
                         StateEvent::getReplacedEvent)
                 .toList();
         PowerLevels levels = room.getCurrentState().getPowerLevels();
+        // A direct chat gives its invitee a level, which is meant for whoever accepts the invite.
         return memberEvents.isEmpty()
-                || levels.getUserLevel(userId) > levels.getDefaultUserLevel()
+                || (levels.getUserLevel(userId) > levels.getDefaultUserLevel()
+                        && memberEvents.stream().noneMatch(event -> event.getMembership() == Membership.INVITE))
                 || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
     }
 
