@@ -90,3 +90,20 @@ Bytes a message with its length, for up to 65,536 messages. Real text is from Ub
 bzip2 saves 20% on the lab's text and 14 to 22% on real text. It is about as dense as a zstd stream at a third of the encoder's time, and keeps no state that would have to be bounded,
 resumed or erased. PPMd would reach 22 bytes, but I found no maintained Java library with an encoder, and could not resolve Kanzi from Maven Central.
 A minute of Jazzer on patched dense packs (42,000 inputs) found no fault.
+
+## Many origins
+
+`heal-radio` with 150 real servers took 52.8 s and 11.2 MB each way, against about 7 MB with two. The simulator hides the difference, because its fills
+write runs of 100 events from one origin. These packs crossed the radio link after 19 real servers had written 900 events a second on four cores:
+
+| Events | Keys, signatures, IDs | Senders | Timestamps | Parents under zstd | **Parents, coded** | Whole dense pack, bytes an event |
+|---|---|---|---|---|---|---|
+| 256 | 3,396 | 684 | 280 | 500 | 321 | 51.0 |
+| 1,036 | 2,756 | 1,869 | 843 | 1,960 | 833 | 37.8 |
+| 4,105 | 3,332 | 4,470 | 2,016 | 3,782 | 1,562, not used | 31.3 |
+
+An event has 1 to 3 references here, and about 27 parents with 75 origins. Parents are an origin's tips, which zstd cannot exploit, so dense packs
+code one decision for each recent event that is not yet an ancestor. That takes 3 to 16 µs an event under C1, and is skipped below a byte an event.
+
+Each pack also pays about 150 bytes for each origin. The sender sized packs by the writes of the last second, which a pause of a second sets to nothing.
+Six packs under 1,200 events followed the start of this stream. **Neither the share of parents nor that of small packs was measured with 150 servers.**
