@@ -70,6 +70,10 @@ final class OutboundStream implements Connection.StreamWorker {
     private long creditBytes;
     private int cursor;
     private int targetCount;
+
+    /** The highest recent write rate. Behind a deep queue a socket takes nothing for seconds, and small packs cost more bytes. */
+    private int peakWriteRate;
+
     private byte @Nullable [] pendingPack;
     /** Whether a worker is encoding the next {@link #pendingPack}. */
     private boolean compacting;
@@ -371,8 +375,9 @@ final class OutboundStream implements Connection.StreamWorker {
         pendingBacklogCount = cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0;
         servingGuard.recordPack(eventCount, bytes.length - pendingOffset, local.getNow());
         double eventBytes = Math.min((double) bytes.length / eventCount, MAX_TYPICAL_EVENT_BYTES);
+        peakWriteRate = Math.max(connection.getWriteRate(), peakWriteRate - peakWriteRate / 8);
         int maxCount = connection.getPeer().isShared()
-                ? (int) (PACK_SECONDS * connection.getWriteRate() / eventBytes)
+                ? (int) (PACK_SECONDS * peakWriteRate / eventBytes)
                 : PackSizes.MAX_TARGET_COUNT;
         targetCount =
                 Math.clamp(Math.min(4 * targetCount, maxCount), PackSizes.MIN_TARGET_COUNT, PackSizes.MAX_TARGET_COUNT);
