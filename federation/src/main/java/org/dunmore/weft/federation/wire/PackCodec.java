@@ -41,13 +41,16 @@ public final class PackCodec {
     static final Compression COMPRESSION = new Compression(3, 192);
     private static final Compression RECOMPRESSION = new Compression(7, 192);
 
+    /** The text that bzip2 decodes and zstd encodes again in about a microsecond. */
+    private static final int EXPANDED_BYTES_PER_COST = 8;
+
     // Bits of an entry's flags. The content form is in the two lowest bits.
     private static final int FORM_MASK = 3;
     private static final int ERASED_FORM = 3;
     private static final int HAS_TYPE = 4;
     private static final int HAS_STATE_KEY = 8;
     private static final int HAS_SIGNATURE = 16;
-    static final int HAS_SEQUENCE = 32;
+    private static final int HAS_SEQUENCE = 32;
     private static final int CURRENT_FORMAT = 64;
 
     // Columns. Each is one block, so that zstd fits its entropy tables to one kind of value.
@@ -57,7 +60,7 @@ public final class PackCodec {
     private static final int AUTHORS = 3;
     private static final int TIMESTAMPS = 4;
     private static final int LINKS = 5;
-    private static final int LENGTHS = 6;
+    static final int LENGTHS = 6;
     private static final int CONTENTS = 7;
     private static final int COLUMN_COUNT = 8;
 
@@ -69,11 +72,8 @@ public final class PackCodec {
 
     /** Throws {@link MalformedDataException} unless {@code bytes} is an ordinary or dense pack within the limits. */
     public static Pack decode(byte[] bytes) {
-        if (!DensePacks.isDense(bytes)) {
-            return new Decoder(bytes, 0).decodePack();
-        }
-        DensePacks.Expansion expansion = DensePacks.expandPack(bytes);
-        return new Decoder(expansion.pack().toByteArray(), expansion.cost()).decodePack();
+        boolean dense = DensePacks.isDense(bytes);
+        return new Decoder(dense ? DensePacks.expandPack(bytes) : bytes, dense).decodePack();
     }
 
     /**
@@ -258,7 +258,7 @@ public final class PackCodec {
         private final List<byte[]> proofCertificates = new ArrayList<>();
         private long lastTimestamp;
 
-        Decoder(byte[] bytes, int expansionCost) {
+        Decoder(byte[] bytes, boolean expanded) {
             ByteReader input = new ByteReader(bytes);
             eventCount = readEventCount(input);
             if (eventCount == 0) {
@@ -273,7 +273,8 @@ public final class PackCodec {
             }
             input.requireEnd();
             int textBytes = columns[CONTENTS].getRemaining();
-            textBlock = new Pack.TextBlock(bytes, blockOffset, textBytes, expansionCost);
+            textBlock = new Pack.TextBlock(
+                    bytes, blockOffset, textBytes, expanded ? textBytes / EXPANDED_BYTES_PER_COST : 0);
         }
 
         Pack decodePack() {

@@ -8,18 +8,13 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
-import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Bzip2;
-import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventBody;
@@ -30,7 +25,6 @@ import org.junit.jupiter.api.Test;
 class DensePacksTest {
     private static final List<String> WORDS = List.of("water", "fuel", "truck", "north", "camp", "arrives", "today");
     private static final byte[] DENSE_PACK = DensePacks.compactPack(encodePack(400, ""));
-    private static final byte[] CONCURRENT_PACK = DensePacks.compactPack(encodeConcurrentPack(400, 0));
 
     @Test
     void densePackIsShorterAndIsStoredAsTheOrdinaryOne() {
@@ -40,26 +34,6 @@ class DensePacksTest {
         Pack.TextBlock block = PackCodec.decode(DENSE_PACK).textBlock();
         assertThat(block.packBytes()).isEqualTo(ordinary);
         assertThat(block.decodingCost()).isPositive();
-    }
-
-    @Test
-    void parentsOfConcurrentOriginsTakeUnderHalfOfTheirOrdinaryBytes() {
-        byte[] concurrent = encodeConcurrentPack(4096, 0);
-        ByteReader input = new ByteReader(concurrent);
-        DenseLinks denseLinks = new DenseLinks(PackCodec.readEventCount(input), input);
-        int linksOffset = input.getOffset();
-        byte[] codedLinks = denseLinks.encodeColumn(Compression.openBlock(input, PackCodec.MAX_BYTES));
-        assertThat(codedLinks.length).isLessThan((input.getOffset() - linksOffset) / 2);
-    }
-
-    @Test
-    void restoresPredictedRedundantAndDistantParents() {
-        for (int randomParentCount : new int[] {0, 1, 5}) {
-            byte[] ordinary = encodeConcurrentPack(2000, randomParentCount);
-            byte[] dense = DensePacks.compactPack(ordinary);
-            assertThat(DensePacks.isDense(dense)).isTrue();
-            assertThat(PackCodec.decode(dense).textBlock().packBytes()).isEqualTo(ordinary);
-        }
     }
 
     @Test
@@ -86,14 +60,14 @@ class DensePacksTest {
     void mutatedPacksAreRefusedOrExpandToValidPacks() {
         Random random = new Random(1);
         for (int index = 0; index < 2000; index++) {
-            checkPack(WireSamples.mutateBytes(index % 2 == 0 ? DENSE_PACK : CONCURRENT_PACK, random));
+            checkPack(WireSamples.mutateBytes(DENSE_PACK, random));
         }
     }
 
     /** Each three bytes of {@code patch} are an offset and a value, because random input never passes the header. */
     @FuzzTest(maxDuration = "1m")
     void patchedPacksAreRefusedOrExpandToValidPacks(byte[] patch) {
-        byte[] pack = CONCURRENT_PACK.clone();
+        byte[] pack = DENSE_PACK.clone();
         for (int index = 0; index + 2 < patch.length; index += 3) {
             pack[Math.floorMod(patch[index] * 256 + patch[index + 1], pack.length)] = patch[index + 2];
         }
@@ -118,40 +92,6 @@ class DensePacksTest {
             compressor.write("ab".repeat(length / 2).getBytes(ISO_8859_1));
         }
         return output.toByteArray();
-    }
-
-    /** Each of 75 origins cites the tips of a prefix of the log, which it receives in batches of 16 after a random delay. */
-    private static byte[] encodeConcurrentPack(int eventCount, int randomParentCount) {
-        Random random = new Random(1);
-        List<Pack.Entry> entries = new ArrayList<>();
-        int[] sequences = new int[75];
-        int[] lastIndexes = new int[75];
-        int[] prefixLengths = new int[75];
-        for (int index = 0; index < eventCount; index++) {
-            int origin = random.nextInt(75);
-            int prefixLength = Math.max(prefixLengths[origin], (index - 10 - random.nextInt(60)) / 16 * 16);
-            BitSet parents = new BitSet();
-            parents.set(prefixLengths[origin], prefixLength);
-            entries.subList(prefixLengths[origin], prefixLength)
-                    .forEach(entry -> IntStream.of(entry.references()).forEach(parents::clear));
-            if (index > 0) {
-                random.ints(randomParentCount, 0, index).forEach(parents::set);
-            }
-            parents.clear(lastIndexes[origin]);
-            IntStream previous = sequences[origin] == 0 ? IntStream.empty() : IntStream.of(lastIndexes[origin]);
-            int[] references =
-                    IntStream.concat(previous, parents.stream().limit(64)).toArray();
-            byte[] text = random.ints(8, 0, WORDS.size())
-                    .mapToObj(WORDS::get)
-                    .collect(Collectors.joining(" "))
-                    .getBytes(ISO_8859_1);
-            EventBody body = new EventBody("@u:s" + origin, EventTypes.MESSAGE, null, text);
-            ServerKey key = new ServerKey(Arrays.copyOf(new byte[] {(byte) origin}, 32));
-            entries.add(new Pack.Entry(key, ++sequences[origin], references, 0, body, null));
-            lastIndexes[origin] = index;
-            prefixLengths[origin] = prefixLength;
-        }
-        return PackCodec.encode(new Pack(List.of(), entries, List.of()));
     }
 
     private static byte[] encodePack(int eventCount, String suffix) {
