@@ -8,6 +8,7 @@ import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +60,8 @@ final class BridgeFinder {
             return Scheduler.NEVER;
         }
         candidates.removeIf(replica::isSuspended);
-        if (bridge == null
-                || !candidates.contains(bridge)
-                || (now >= bridgeEndMillis
-                        && !replica.getLink(bridge).getSubscription().isFetching())) {
-            bridge = candidates.isEmpty() ? null : candidates.get(scheduler.drawRandom(candidates.size()));
+        if (bridge == null || !candidates.contains(bridge) || (now >= bridgeEndMillis && !isFetchingGap(bridge))) {
+            bridge = selectBridge(candidates);
             bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isShared() ? 4 : 1);
         }
         if (bridge != null) {
@@ -72,6 +70,24 @@ final class BridgeFinder {
             planner.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
         }
         return Math.min(nextMillis, now + RENEWAL_MILLIS);
+    }
+
+    /** A fetch of live events continues without the bridge, and its lease of up to 300 s would delay the other candidates. */
+    private boolean isFetchingGap(Peer member) {
+        return replica.getLink(member).getSubscription().isFetching() && replica.isGapReported();
+    }
+
+    /** Prefers the {@code candidates} that have no lazy or eager link, and then the present bridge. */
+    private @Nullable Peer selectBridge(List<Peer> candidates) {
+        List<Peer> unlinked = candidates.stream()
+                .filter(member -> !member.isConnected()
+                        || replica.getLink(member).getState().getMode() == LinkMode.NONE)
+                .toList();
+        if (unlinked.isEmpty() && candidates.contains(bridge)) {
+            return bridge;
+        }
+        List<Peer> options = unlinked.isEmpty() ? candidates : unlinked;
+        return options.isEmpty() ? null : options.get(scheduler.drawRandom(options.size()));
     }
 
     /**

@@ -133,6 +133,11 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
+    public boolean isAbsent(Peer peer) {
+        return presence.getAbsences().containsKey(peer);
+    }
+
+    @Override
     public int getSiteRank() {
         return replica.isJoined() ? topology.getSiteRank() : 0;
     }

@@ -20,6 +20,9 @@ public interface Dissemination {
     /** Returns whether this server links to {@code peer} because the tree may not reach it. */
     boolean isBridge(Peer peer);
 
+    /** Returns whether no presence report lists the member {@code peer}, so that the tree does not deliver to it. */
+    boolean isAbsent(Peer peer);
+
     /** Returns how many reachable members of this server's site rank above it. */
     int getSiteRank();
 

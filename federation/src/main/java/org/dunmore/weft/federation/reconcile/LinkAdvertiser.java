@@ -42,6 +42,7 @@ final class LinkAdvertiser {
     private final LocalRoom local;
     private final UpdateTimer timer;
     private final InboundStreams inboundStreams;
+    private final Dissemination dissemination;
     private final LinkState link;
     private final RoomId roomId;
     private final Peer peer;
@@ -66,8 +67,13 @@ final class LinkAdvertiser {
 
     private long lastAnnounceMillis = Scheduler.DISTANT_PAST;
 
-    LinkAdvertiser(LocalRoom local, UpdateTimer timer, InboundStreams inboundStreams, LinkState link) {
-
+    LinkAdvertiser(
+            LocalRoom local,
+            UpdateTimer timer,
+            InboundStreams inboundStreams,
+            Dissemination dissemination,
+            LinkState link) {
+        this.dissemination = dissemination;
         this.local = local;
         this.timer = timer;
         this.inboundStreams = inboundStreams;
@@ -144,10 +150,17 @@ final class LinkAdvertiser {
         return link.getMode() == LinkMode.NONE && peer.isOverWan() && local.isJoined();
     }
 
+    /** Returns whether neither the tree nor a stream delivers to this lazy neighbor, so that events wait for an announcement. */
+    private boolean isOnlyPath() {
+        return isLazy() && !link.isSending() && dissemination.isAbsent(peer);
+    }
+
     private long getAnnounceIntervalMillis() {
-        if (isLazy() && !peer.isMetered() && !local.context().settings().metered()) {
+        boolean onlyPath = isOnlyPath();
+        if (onlyPath
+                || (isLazy() && !peer.isMetered() && !local.context().settings().metered())) {
             // Only the end that asked for the link can replace its parent, so the other needs fewer announcements.
-            if (peer.isOverWan() && link.getPeerMode() == LinkMode.NONE && !link.isEager()) {
+            if (!onlyPath && peer.isOverWan() && link.getPeerMode() == LinkMode.NONE && !link.isEager()) {
                 return 2 * MAX_LAZY_INTERVAL_MILLIS;
             }
             boolean busy = local.room().getLength() - announcedLength >= BUSY_GROWTH_COUNT;

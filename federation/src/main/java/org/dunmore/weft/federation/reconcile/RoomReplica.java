@@ -248,7 +248,7 @@ public final class RoomReplica {
         LinkSender sender = new LinkSender(
                 local, outboundStreams, peers.getSites(), new RemovalNotice(local, importer, peer.getName()));
         LinkState state = new LinkState(local, peer, scheduler.drawFraction(), sender);
-        LinkAdvertiser advertiser = new LinkAdvertiser(local, timer, inboundStreams, state);
+        LinkAdvertiser advertiser = new LinkAdvertiser(local, timer, inboundStreams, dissemination, state);
         Subscription subscription = new Subscription(local, timer, inboundStreams, advertiser, fetcher, state);
         return new RoomLink(local, timer, dissemination, state, advertiser, subscription);
     }

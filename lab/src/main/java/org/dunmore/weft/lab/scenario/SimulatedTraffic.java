@@ -119,6 +119,10 @@ final class SimulatedTraffic {
             for (List<Integer> group : getTopology().findGroups(room.servers())) {
                 List<SimulatedServer> members =
                         group.stream().map(simulation::getServer).toList();
+                if (members.stream().allMatch(server -> server.findRoom(getRoomId(room)) == null)) {
+                    // After a disk loss, no member in contact has a copy of the room.
+                    continue;
+                }
                 simulation.runUntil(
                         () -> simulation.hasConverged(getRoomId(room), members),
                         timeoutMillis,
