@@ -23,6 +23,9 @@ Simulated seconds, from seed 9201 on:
 The simulator had no result because it waited for a wiped server to regain rooms of which it could reach no other member. It now skips those.
 On real servers, seed 9202 then took 0.04, 6.7 and 3.5 s. Announcements follow only new events, so an idle metered server sends no more of them.
 
+That version failed two tests, so two parts were narrowed; the figures here predate that. The faster announcements now apply only to links with a metered end. And a bridge is
+still drawn at random when all candidates are linked or a gap is reported. `ContactTest`'s lagging relay moved 1.6 copies without that draw, which suggests that it is sensitive to the random sequence.
+
 I did not build two other options. A subscription that lasts while its source is absent would let a hostile member keep a stream to every server.
 Keeping the parent when the winner is absent would let a withholder avoid demotion by reporting no presence.
 

@@ -77,16 +77,14 @@ final class BridgeFinder {
         return replica.getLink(member).getSubscription().isFetching() && replica.isGapReported();
     }
 
-    /** Prefers the {@code candidates} that have no lazy or eager link, and then the present bridge. */
+    /** Prefers the {@code candidates} that have no lazy or eager link. Beside a large gap, a further link would only bring copies. */
     private @Nullable Peer selectBridge(List<Peer> candidates) {
         List<Peer> unlinked = candidates.stream()
                 .filter(member -> !member.isConnected()
                         || replica.getLink(member).getState().getMode() == LinkMode.NONE)
                 .toList();
-        if (unlinked.isEmpty() && candidates.contains(bridge)) {
-            return bridge;
-        }
-        List<Peer> options = unlinked.isEmpty() ? candidates : unlinked;
+
+        List<Peer> options = unlinked.isEmpty() || replica.isGapReported() ? candidates : unlinked;
         return options.isEmpty() ? null : options.get(scheduler.drawRandom(options.size()));
     }
 

@@ -156,11 +156,10 @@ final class LinkAdvertiser {
     }
 
     private long getAnnounceIntervalMillis() {
-        boolean onlyPath = isOnlyPath();
-        if (onlyPath
-                || (isLazy() && !peer.isMetered() && !local.context().settings().metered())) {
+        boolean metered = peer.isMetered() || local.context().settings().metered();
+        if (metered ? isOnlyPath() : isLazy()) {
             // Only the end that asked for the link can replace its parent, so the other needs fewer announcements.
-            if (!onlyPath && peer.isOverWan() && link.getPeerMode() == LinkMode.NONE && !link.isEager()) {
+            if (peer.isOverWan() && link.getPeerMode() == LinkMode.NONE && !link.isEager()) {
                 return 2 * MAX_LAZY_INTERVAL_MILLIS;
             }
             boolean busy = local.room().getLength() - announcedLength >= BUSY_GROWTH_COUNT;

@@ -230,9 +230,20 @@ final class RoomFetcher implements Subscription.Listener {
             farLinks.forEach(link -> sites.add(link.getPeer().getSite()));
             farLinks.stream()
                     .filter(link -> usesLink(link, now))
-                    .forEach(link -> sites.remove(link.getPeer().getSite()));
+                    .forEach(used -> farLinks.stream()
+                            .map(RoomLink::getPeer)
+                            .filter(peer -> mayShareLink(peer, used.getPeer()))
+                            .forEach(peer -> sites.remove(peer.getSite())));
         }
         return sites;
+    }
+
+    /** The servers of a large site without labels may give it several names. Then their round trips agree within 2%. */
+    private static boolean mayShareLink(Peer peer, Peer other) {
+        return peer.getSite().equals(other.getSite())
+                || (peer.getSiteLabel().isEmpty()
+                        && Math.abs(peer.getMinRoundTripMillis() - other.getMinRoundTripMillis())
+                                < peer.getMinRoundTripMillis() / 50);
     }
 
     /** An idle stream does not count, since its peer may withhold. */
