@@ -74,3 +74,8 @@ A `hostile` run did not converge, so only its verdicts and timelines were compar
 
 Five bugs injected in the resolver (no conflicted subgraph, no auth difference, no auth chain in step 1, no mainline depth,
 reversed power order) each failed `test/state.test.js`.
+
+## A lost target of a synthetic redaction
+
+`audit/repeated-restore` with seed 9202 reported an `unknown_event` at 9e6827d. A restored server had accepted a sealed user's message, hidden it with a synthetic redaction when the seal returned,
+and lost it in the next restore. No export had the target, so nothing could justify the redaction. It now counts as unverified if the same lost disk had shown the target, and its ID derives from an exported seal.

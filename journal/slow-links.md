@@ -107,3 +107,7 @@ code one decision for each recent event that is not yet an ancestor. That takes 
 
 Each pack also pays about 150 bytes for each origin. The sender sized packs by the writes of the last second, which a pause of a second sets to nothing.
 Six packs under 1,200 events followed the start of this stream. **Neither the share of parents nor that of small packs was measured with 150 servers.**
+
+The coding is commit 4fd6215, and **was removed again**. With 150 real servers, and with packs sized by the peak write rate, `heal-radio` took 55.2 and 50.2 s and about 10% fewer bytes,
+against 52.8 and 68.7 s. But `heal-satellite` took 19.5 s, against 12.8 s without the coding. The ends of the link used 13 to 14 CPU-seconds in such a heal.
+The peak rate stays; its gain by itself is unmeasured. A stream encodes its next pack only after it has written the last, so the link may idle meanwhile. Overlapping the two is the next thing to try.

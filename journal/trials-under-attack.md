@@ -51,3 +51,14 @@ Other links are now tried only while the import waits for the network, and a tri
 ## What remains
 
 A top server that withholds takes one copy across the link before the next server takes another, and without traffic before the heal nothing shows it.
+
+Of 1,000 unseen networks at a070f24, 42 missed the target and 9 broke P4. I traced three:
+
+| Seed | Cause | Tried |
+|---|---|---|
+| 20267 | Offers and small unrequested chunks, sent to each of 68 servers, fill 4 Mbit/s. Honest receipts add 3.9 MB | Nothing. An honest server can have hundreds of offers, so a limit needs a window at the sender first |
+| 20605 | Two request floods on 0.5 Mbit/s. Each server answers about 30 KB before it refuses | Nothing |
+| 20655 | No attacker. The cut divides two sites of about 50 servers on 0.65 Mbit/s, and dozens of them request the same pack | Turns by rank without a cap, and a backoff, while the link is full. Still no heal in 90 s, so not kept. These servers may hear no report of the gap |
+
+`federation` still takes 8.7 to 11.1 s and over twice its bytes. Under load its round trips exceed 5 ms, so site tops still compare links.
+Without labels, the 75 servers of one site appear to give it several names: `heal-satellite-no-sites` took 22.3 s at a070f24, and a later trace shows `unused_link` trials on its only link. Equal round trips now count as one link.

@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from "node:util";
 import { getRedactedContent, isOriginalContent } from "./client-content.js";
 import { computeErasureNoticeId, getRenderedEvent, SYNTHETIC } from "./decode-renderings.js";
-import { MEMBER, REDACTION } from "./event-types.js";
+import { MEMBER, REDACTION, SEAL } from "./event-types.js";
 import { computeId, formatId, parseEventId } from "./identifiers.js";
 import { isShowable } from "./room.js";
 
@@ -110,17 +110,22 @@ export async function checkRenderings(context, pool) {
   return { renderings, rooms, eventIndexes };
 }
 
+/** @param {RenderedEvent} line @param {{id: string, timestamp: number}} cause @param {string} sender @param {string} seedPrefix */
+function isDerivedFrom(line, { id, timestamp }, sender, seedPrefix) {
+  return (
+    line.sender === sender &&
+    line.timestamp === timestamp &&
+    line.id === computeId(Buffer.from(SYNTHETIC + seedPrefix + formatId(id)))
+  );
+}
+
 /** Whether the room's events justify a synthetic event. @param {Context} context @param {number} room @param {Rendering} rendering */
 function isValidSynthetic({ rooms, possibleModeration }, room, { line, redactionTarget }) {
   if (!line?.isSynthetic) return false;
-  /** @param {{id: string, timestamp: number}} cause @param {string} sender @param {string} seedPrefix */
-  const matchesCause = ({ id, timestamp }, sender, seedPrefix) =>
-    line.sender === sender &&
-    line.timestamp === timestamp &&
-    line.id === computeId(Buffer.from(SYNTHETIC + seedPrefix + formatId(id)));
+
   if (redactionTarget) {
     const causes = possibleModeration[room].removals.get(redactionTarget) ?? [];
-    return causes.some((cause) => matchesCause(cause, cause.sender, line.redacts));
+    return causes.some((cause) => isDerivedFrom(line, cause, cause.sender, line.redacts));
   }
   return (
     isDeepStrictEqual(JSON.parse(line.contentJson), line.type === MEMBER ? { membership: "leave" } : {}) &&
@@ -128,7 +133,7 @@ function isValidSynthetic({ rooms, possibleModeration }, room, { line, redaction
       (removed) =>
         removed.type === line.type &&
         removed.stateKey === line.stateKey &&
-        matchesCause(removed, line.type === MEMBER ? removed.stateKey : removed.sender, ""),
+        isDerivedFrom(line, removed, line.type === MEMBER ? removed.stateKey : removed.sender, ""),
     )
   );
 }
@@ -147,6 +152,7 @@ export function decodeEventList(context, table, { room, server, event_index_delt
   const lostDiskEnd = progress && lossMs ? (progress.find(([timeMs]) => timeMs >= lossMs)?.[1] ?? Infinity) : 0;
   const tableIndexes = new Int32Array(deltas.length);
   const eventIndexes = new Int32Array(deltas.length).fill(-1);
+  const lostIds = new Set();
   for (let offset = 0, tableIndex = 0; offset < deltas.length; offset++) {
     tableIndexes[offset] = tableIndex += deltas[offset];
     if (table.rooms[tableIndex] === room && held?.[table.eventIndexes[tableIndex]] !== 0) {
@@ -157,7 +163,17 @@ export function decodeEventList(context, table, { room, server, event_index_delt
     const { event } = rendering;
     const { id, sender } = /** @type {RoomEvent | RenderedEvent} */ (event ?? rendering.line);
     const location = { room, server, event_id: formatId(id) };
-    const mayBeLost = offset < lostDiskEnd && run.mayLoseEventsOf(sender);
+    const { line } = rendering;
+    // A seal can hide an event that is then lost with the disk.
+    const redactsLostEvent =
+      line?.isSynthetic &&
+      line.type === REDACTION &&
+      lostIds.has(parseEventId(line.redacts)) &&
+      rooms[room].stateGraph.table.events.some(
+        (seal) => seal.type === SEAL && isDerivedFrom(line, seal, seal.sender, line.redacts),
+      );
+    const mayBeLost = offset < lostDiskEnd && (run.mayLoseEventsOf(sender) || redactsLostEvent);
+    if (mayBeLost && !event) lostIds.add(id);
     if (progress && isValidSynthetic(context, room, rendering)) {
       report.addCount("synthetic_deliveries");
     } else if (event && event.room !== rooms[room]) {

@@ -171,6 +171,16 @@ for (const [sender, progressMs, expectedChecks] of [
     },
   );
 }
+testRecord("a synthetic redaction of a lost event has no seal", ["unknown_event"], ({ record, builder, delivered }) => {
+  const target = builder.addMessage(MEMBER, "lost");
+  delivered.push(renderEvent(target));
+  const redaction = builder.addEvent(CREATOR, "m.room.redaction", { redacts: target.eventId });
+  const unsigned = { "org.dunmore.weft.synthetic": true };
+  const { progress } = record.timelines[1];
+  progress[1][0] = 6000;
+  progress.push([7000, delivered.push(renderEvent(redaction, { unsigned }))]);
+  addSteps(record, 1, 8000, ["kill", "wipe_disk", "start"]);
+});
 for (const [sender, expectedChecks] of [
   [MEMBER, []],
   [CREATOR, ["redaction"]],
