@@ -100,6 +100,9 @@ class MembershipTest(ClusterTestCase):
         restored.join_room(rejoined_room, creator)
         expected_rooms = {rejoined_room, self.create_public_room(users), self.create_public_room(users[::-1])}
         await_convergence(rejoined_room, users)
+        # A restore destroys an event that no other server has received.
+        member_path = f"/rooms/{left_room}/state/m.room.member/{restored.user_id}"
+        wait_until("the leave has arrived", lambda: creator.send_request("GET", member_path)["membership"] == "leave")
         self.copy_disk(1, is_restore=True)
         wait_until("the restored server has its rooms", lambda: restored.list_joined_rooms() == expected_rooms)
 
