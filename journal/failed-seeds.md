@@ -37,4 +37,4 @@ I first blamed the measure of progress, and was wrong. Only the smaller packs ar
 a trickling source on a full link delay a trial by 40 s, and was not measured on `hostile-satellite.json`.
 
 With the smaller packs at 0fae1a0, one of 32 seeds still took 67 s. Two copies take 42 s, and the hostile server's own fetches decide how much of the rest is left.
-[trials-under-attack.md](trials-under-attack.md#forks-over-256-kbits) has the later fix.
+[trials-under-attack.md](trials-under-attack.md#forks-over-256-kbits) has a later attempt.

@@ -35,6 +35,9 @@ The script of seed 558893 (`ForksOverSlowLinkTest`) still missed 60 s on 2 of 48
 because forks do not lengthen a chain and so are no goodput. A trial is now compared with the byte rate of the stream on its link, and the log's forks put their origin on probation.
 Those two seeds then took 50 and 47 s, and six more 34 to 52 s.
 
+Eight seeds were too few. At 9e6827d the script **misses 60 s on 7 of 48 seeds**, and the others take 38 to 59 s, which is worse than before. I did not find which change did that.
+The three seeds in the test pass.
+
 ## Servers short of CPU
 
 With 400 real servers on a fast network, `federation` took 9.4 s and 3.6 times its bytes at d435927: the tops of eight sites tried each other's links while the import was the limit.
