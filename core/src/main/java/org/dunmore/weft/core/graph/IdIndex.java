@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ErasureProof;

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.graph;
 
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.SizedCache;
 
 /**
  * The caches and buffers that all rooms share, which bound the heap that history takes.

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.graph;
 
+import org.dunmore.weft.core.collection.SizedCache;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package org.dunmore.weft.core.view;
 
 import java.util.BitSet;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.core.graph.StoredEvent;
 
 /** Tests whether one stored event is in the causal past of another, and caches what each search learned. */

@@ -3,7 +3,7 @@ package org.dunmore.weft.core.view;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.Function;
-import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 

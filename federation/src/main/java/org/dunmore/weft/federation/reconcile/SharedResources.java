@@ -2,7 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.dunmore.weft.core.graph.SizedCache;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.federation.fetch.TrialBudget;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;

@@ -3,11 +3,11 @@ package org.dunmore.weft.server.client.timeline;
 import static java.util.Objects.requireNonNull;
 
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.SizedCache;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;

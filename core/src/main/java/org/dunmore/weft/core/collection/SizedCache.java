@@ -1,4 +1,4 @@
-package org.dunmore.weft.core.graph;
+package org.dunmore.weft.core.collection;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.Predicate;
