@@ -101,6 +101,21 @@ public final class StateEvent {
         return replaced;
     }
 
+    /** Returns whether this sets the levels, the join rule or a seal, or removes a user other than its sender. */
+    public boolean isPowerEvent() {
+        return change.isPowerEvent();
+    }
+
+    /** Returns whether {@code event} is this event, the one that it replaced, the one that that replaced, and so on. */
+    public boolean hasInLineage(StateEvent event) {
+        return findInLineage(event.lineageLength).equals(event);
+    }
+
+    /** Returns the newest event of the lineage that fails {@code condition}, which must hold for a prefix of it, or null. */
+    public @Nullable StateEvent skipInLineage(Predicate<StateEvent> condition) {
+        return condition.test(this) ? findOldestInLineage(condition).replaced : this;
+    }
+
     /** Returns the last event of the lineage's prefix for which {@code condition} holds. It must hold for this event. */
     StateEvent findOldestInLineage(Predicate<StateEvent> condition) {
         StateEvent event = this;

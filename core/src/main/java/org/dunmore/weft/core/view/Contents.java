@@ -33,11 +33,11 @@ public final class Contents {
                 : parseContent(body.eraseContent(null)).remove(SERVER_ONLY_PROPERTIES);
     }
 
-    /** For callers without a {@link RoomView}. Returns the body, redacted if any redaction names it, in effect or not. */
+    /** For callers without a {@link RoomView}. Returns the body, redacted if a valid redaction names it, also a suppressed one. */
     public static EventBody redactIfTargeted(KeyValueStore store, Room room, int position) {
         StoredEvent event = room.getEvent(position);
         EventBody body = event.getBody();
-        return Redactions.isTargeted(store, room, event)
+        return Redactions.hasValidRedaction(store, room, event)
                 ? new EventBody(
                         body.sender(), body.type(), body.stateKey(), Json.MAPPER.writeValueAsBytes(redactContent(body)))
                 : body;

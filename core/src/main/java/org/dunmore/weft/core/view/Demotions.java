@@ -21,14 +21,6 @@ final class Demotions {
         boolean isGrantedBy(RoomState state);
     }
 
-    record RedactRight(String userId) implements Right {
-        @Override
-        public boolean isGrantedBy(RoomState state) {
-            PowerLevels levels = state.getPowerLevels();
-            return levels.getUserLevel(userId) >= levels.getRedactLevel();
-        }
-    }
-
     record SendRight(String userId, String type, boolean isState) implements Right {
         @Override
         public boolean isGrantedBy(RoomState state) {

@@ -15,7 +15,6 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -30,25 +29,23 @@ public final class Redactions {
 
     private final KeyValueStore store;
     private final Room room;
-    private final Ancestry ancestry;
     private final Seals seals;
-    private final Demotions demotions;
+    private final RightRevocations revocations;
     private final TargetFilter targets = new TargetFilter();
 
     /** Whether a redaction takes effect. */
     public enum Effect {
         APPLIED,
-        /** It does not, but a change of the current state could make it. */
+        /** It does not, but a concurrent event that changes the current state could make it. */
         SUPPRESSED,
         INVALID
     }
 
-    Redactions(KeyValueStore store, Room room, Ancestry ancestry, Seals seals) {
+    Redactions(KeyValueStore store, Room room, Seals seals, RightRevocations revocations) {
         this.store = store;
         this.room = room;
-        this.ancestry = ancestry;
         this.seals = seals;
-        demotions = new Demotions(room);
+        this.revocations = revocations;
         byte[] prefix = Table.REDACTIONS.createKey(room.getNumber());
         store.scanPrefix(prefix, (key, _) -> targets.addTarget(ByteReader.getLong(key, prefix.length)));
     }
@@ -78,7 +75,7 @@ public final class Redactions {
 
     /** Returns whether any redaction names {@code target}, in effect or not. */
     boolean isTargeted(StoredEvent target) {
-        return targets.mayContain(target) && isTargeted(store, room, target);
+        return targets.mayContain(target) && isTargeted(target.getId());
     }
 
     boolean isTargeted(EventId targetId) {
@@ -86,8 +83,19 @@ public final class Redactions {
                 && store.get(startKey(room, targetId).toByteArray()) != null;
     }
 
-    static boolean isTargeted(KeyValueStore store, Room room, StoredEvent target) {
-        return store.get(startKey(room, target.getId()).toByteArray()) != null;
+    /** Returns whether a redaction of {@code target} takes effect or is suppressed. */
+    static boolean hasValidRedaction(KeyValueStore store, Room room, StoredEvent target) {
+        return listPositions(store, room, target)
+                .intStream()
+                .anyMatch(position -> isValid(room, room.getEvent(position), target));
+    }
+
+    private static IntList listPositions(KeyValueStore store, Room room, StoredEvent target) {
+        IntList positions = new IntArrayList();
+        store.scanPrefix(
+                startKey(room, target.getId()).toByteArray(),
+                (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
+        return positions;
     }
 
     /**
@@ -97,12 +105,8 @@ public final class Redactions {
      */
     @Nullable
     StoredEvent findRedaction(StoredEvent target, IntConsumer suppressionListener) {
-        IntList positions = new IntArrayList();
-        store.scanPrefix(
-                startKey(room, target.getId()).toByteArray(),
-                (_, value) -> value.length == 0 || positions.add(new ByteReader(value).readInt()));
         List<StoredEvent> applied = new ArrayList<>();
-        for (int position : positions) {
+        for (int position : listPositions(store, room, target)) {
             StoredEvent redaction = room.getEvent(position);
             switch (computeEffect(redaction, target)) {
                 case APPLIED -> applied.add(redaction);
@@ -121,40 +125,54 @@ public final class Redactions {
     }
 
     public Effect computeEffect(StoredEvent redaction, @Nullable StoredEvent target) {
-        if (target == null || !target.isAccepted() || target.isMerge()) {
+        if (target == null || !isValid(room, redaction, target)) {
             return Effect.INVALID;
         }
-        String sender = redaction.getBody().sender();
-        boolean isSameServer = room.getOrigin(target).getCertificate().name().equals(Identifiers.getServerName(sender));
-        if (!isSameServer && !hadPower(redaction, sender)) {
-            return Effect.INVALID;
-        }
-        return !seals.isVoid(redaction, sender) && (isSameServer || precedesLossOfPower(redaction, sender))
-                ? Effect.APPLIED
-                : Effect.SUPPRESSED;
+        String sender = redaction.getSender();
+        boolean isSuppressed = isByAuthor(redaction, target)
+                ? seals.isVoid(redaction, sender)
+                : (!isSameServer(room, redaction, target) && !precedesLossOfPower(redaction))
+                        || seals.wasVoid(redaction)
+                        || revocations.isCanceled(redaction);
+        return isSuppressed ? Effect.SUPPRESSED : Effect.APPLIED;
     }
 
-    private static boolean hasRedactLevel(RoomState state, String userId) {
-        return new Demotions.RedactRight(userId).isGrantedBy(state);
+    /**
+     * Returns whether a stored event forbids an erasure for {@code redaction} for ever: a concurrent revocation or seal of
+     * its sender. That need not be effective, because an event that has yet to arrive can make it so.
+     */
+    public boolean isContested(StoredEvent redaction, StoredEvent target) {
+        return !isByAuthor(redaction, target)
+                && (revocations.hasConcurrentRevocation(redaction) || seals.hasConcurrentSeal(redaction));
     }
 
-    private boolean hadPower(StoredEvent redaction, String sender) {
-        return hasRedactLevel(room.getState(redaction.getFrontierBefore()), sender);
+    public static boolean isByAuthor(StoredEvent redaction, StoredEvent target) {
+        return redaction.getSender().equals(target.getSender());
     }
 
-    private boolean precedesLossOfPower(StoredEvent redaction, String sender) {
-        RoomState state = room.getCurrentState();
-        if (state.getMembership(sender) != Membership.JOIN) {
-            StateEvent departure = Memberships.findDeparture(state.get(EventTypes.MEMBER, sender));
-            if (departure == null || !ancestry.isInPast(room, redaction, departure.getPosition())) {
-                return false;
-            }
-        }
-        if (hasRedactLevel(state, sender)) {
-            return true;
-        }
-        StateEvent demotion = demotions.findDemotion(new Demotions.RedactRight(sender));
-        return demotion != null && ancestry.isInPast(room, redaction, demotion.getPosition());
+    /** Checks the conditions that no later event changes. */
+    private static boolean isValid(Room room, StoredEvent redaction, StoredEvent target) {
+        return target.isAccepted()
+                && !target.isMerge()
+                && (isSameServer(room, redaction, target)
+                        || room.getState(redaction.getFrontierBefore())
+                                .getPowerLevels()
+                                .permitsRedaction(redaction.getSender()));
+    }
+
+    private static boolean isSameServer(Room room, StoredEvent redaction, StoredEvent target) {
+        return room.getOrigin(target).getCertificate().name().equals(Identifiers.getServerName(redaction.getSender()));
+    }
+
+    /** Ignores the state events that descend from {@code redaction}, which therefore neither cancel nor approve it. */
+    private boolean precedesLossOfPower(StoredEvent redaction) {
+        String sender = redaction.getSender();
+        StateEvent member = revocations.findNewestNonDescendant(redaction, EventTypes.MEMBER, sender);
+        return member != null
+                && member.getMembership() == Membership.JOIN
+                && room.getStateGraph()
+                        .getPowerLevels(revocations.findNewestNonDescendant(redaction, EventTypes.POWER_LEVELS, ""))
+                        .permitsRedaction(sender);
     }
 
     private static ByteWriter startKey(Room room, EventId targetId) {

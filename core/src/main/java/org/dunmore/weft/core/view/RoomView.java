@@ -23,6 +23,7 @@ public final class RoomView {
     private final HistoryOrder.Tables orderTables;
     private final Ancestry ancestry;
     private final Seals seals;
+    private final RightRevocations revocations;
     private final Redactions redactions;
     private final Retractions retractions;
     private final Map<String, Integer> banPositionsByUser = new HashMap<>();
@@ -39,8 +40,9 @@ public final class RoomView {
         this.room = room;
         this.orderTables = orderTables;
         this.ancestry = ancestry;
-        seals = new Seals(room, ancestry);
-        redactions = new Redactions(store, room, ancestry, seals);
+        revocations = new RightRevocations(room, ancestry);
+        seals = new Seals(room, ancestry, revocations);
+        redactions = new Redactions(store, room, seals, revocations);
         retractions = new Retractions(store, room, ancestry, seals, redactions);
         restricted = store.get(Table.RESTRICTED_ROOMS.createKey(room.getNumber())) != null;
     }
@@ -60,6 +62,10 @@ public final class RoomView {
     public Redactions getRedactions() {
         updateState();
         return redactions;
+    }
+
+    public RightRevocations getRevocations() {
+        return revocations;
     }
 
     public Retractions getRetractions() {

@@ -31,11 +31,13 @@ public final class Seals {
 
     private final Room room;
     private final Ancestry ancestry;
+    private final RightRevocations revocations;
     private final Map<String, Seal> sealsByStateKey = new TreeMap<>();
 
-    Seals(Room room, Ancestry ancestry) {
+    Seals(Room room, Ancestry ancestry, RightRevocations revocations) {
         this.room = room;
         this.ancestry = ancestry;
+        this.revocations = revocations;
     }
 
     static boolean isInForce(Room room, StateEvent seal) {
@@ -81,13 +83,42 @@ public final class Seals {
             Seal seal = sealsByStateKey.get(stateKey);
             if (seal != null
                     && sealFilter.test(seal.event)
-                    && (seal.ignoredEvent == null
-                            || room.getStateGraph().ignoresEvent(event.getFrontierBefore(), seal.ignoredEvent))
+                    && !isSpared(event, seal.ignoredEvent)
                     && !ancestry.isInPast(room, event, seal.event.getPosition())) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code event} is void, or a seal voided it until a later seal with the same key replaced that one. */
+    boolean wasVoid(StoredEvent event) {
+        for (String stateKey : listSealKeys(event.getSender())) {
+            StateEvent seal = revocations.findNewestNonDescendant(event, EventTypes.SEAL, stateKey);
+            while (seal != null) {
+                if (coversEvent(seal, event)) {
+                    return true;
+                }
+                seal = room.getStateGraph().includesEvent(event.getFrontierBefore(), seal)
+                        ? null
+                        : seal.getReplacedEvent();
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a stored seal that is concurrent with {@code event} would void it if it were in the current state. */
+    boolean hasConcurrentSeal(StoredEvent event) {
+        return listSealKeys(event.getSender()).stream()
+                .anyMatch(stateKey -> revocations.hasConcurrentSeal(stateKey, event, seal -> coversEvent(seal, event)));
+    }
+
+    private boolean coversEvent(StateEvent seal, StoredEvent event) {
+        return isInForce(room, seal) && !isSpared(event, findIgnoredEvent(seal));
+    }
+
+    private boolean isSpared(StoredEvent event, @Nullable StateEvent ignoredEvent) {
+        return ignoredEvent != null && !room.getStateGraph().ignoresEvent(event.getFrontierBefore(), ignoredEvent);
     }
 
     boolean namesSender(String sender) {

@@ -90,17 +90,20 @@ class ModerationTest extends TwoServerRoom {
     @Test
     void redactionThatGainsEffectReachesClientsAsASyntheticOne() {
         EventId target = alice.sendText(room, "text");
-        creator.setLevel(room, bob, 50);
+        creator.setState(
+                room, EventTypes.POWER_LEVELS, "", "{'users':{'" + alice.id() + "':100,'" + bob.id() + "':50}}");
         healServers();
-        SyncClient client = new SyncClient(alice, room);
-        creator.setLevel(room, bob, 0);
+        SyncClient client = new SyncClient(creator, room);
+        TestServer fork = west.forkServer();
+        fork.getUser("creator").setMembership(room, alice, "ban");
+        alice.setMembership(room, bob, "leave");
         bob.redactEvent(room, target);
         healServers();
         client.catchUp();
         assertThat(client.getTexts()).containsExactly("text");
 
         west.restartServer(west.store);
-        creator.setLevel(room, bob, 50);
+        west.pullFrom(fork, room);
         client.catchUp();
         assertThat(client.getTexts()).containsExactly("");
     }

@@ -1,0 +1,163 @@
+package org.dunmore.weft.core.view;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the <em>revocations</em> of an event's sender that are concurrent with the event, whether or not they won in state
+ * resolution (docs/history.md). A revocation is an accepted state event that bans the user, ends the user's join or invite,
+ * or lowers the user's level. For a redaction, only a change of the levels that removes the redact level counts.
+ *
+ * <p>The index is derived from the state graph at the first query, and is not stored.
+ */
+public final class RightRevocations {
+    private record Key(String type, String stateKey) {}
+
+    private static final Key POWER_LEVELS_KEY = new Key(EventTypes.POWER_LEVELS, "");
+
+    private final Room room;
+    private final Ancestry ancestry;
+
+    /** The removals, seals and power levels events, by key and branch index, in causal order. */
+    private final Map<Key, Int2ObjectMap<List<StateEvent>>> candidates = new HashMap<>();
+
+    private int indexedCount;
+
+    RightRevocations(Room room, Ancestry ancestry) {
+        this.room = room;
+        this.ancestry = ancestry;
+    }
+
+    /**
+     * Returns whether any stored revocation of the sender is concurrent with the accepted {@code event}. A true result never
+     * becomes false, so this is the guard for irreversible actions.
+     */
+    public boolean hasConcurrentRevocation(StoredEvent event) {
+        return hasConcurrentRevocation(event, _ -> true);
+    }
+
+    /** Returns whether a revocation of the sender that {@link #isEffective} is concurrent with the accepted {@code event}. */
+    public boolean isCanceled(StoredEvent event) {
+        return hasConcurrentRevocation(event, this::isEffective);
+    }
+
+    /** Returns whether a revocation of the sender that {@code filter} accepts is concurrent with the accepted {@code event}. */
+    public boolean hasConcurrentRevocation(StoredEvent event, Predicate<StateEvent> filter) {
+        String sender = event.getSender();
+        boolean isRedaction = !event.isState() && event.getType().equals(EventTypes.REDACTION);
+        return hasConcurrentCandidate(new Key(EventTypes.MEMBER, sender), event, filter)
+                || hasConcurrentCandidate(
+                        POWER_LEVELS_KEY,
+                        event,
+                        levels -> isDemotion(levels, sender, isRedaction) && filter.test(levels));
+    }
+
+    /**
+     * Returns whether {@code revocation} is in the lineage of the current state, or no revocation of its own sender in that
+     * lineage is concurrent with it.
+     */
+    public boolean isEffective(StateEvent revocation) {
+        return isInCurrentLineage(revocation)
+                || !hasConcurrentRevocation(room.getEvent(revocation.getPosition()), this::isInCurrentLineage);
+    }
+
+    /** Returns whether a seal with {@code stateKey} that {@code filter} accepts is concurrent with {@code event}. */
+    boolean hasConcurrentSeal(String stateKey, StoredEvent event, Predicate<StateEvent> filter) {
+        return hasConcurrentCandidate(new Key(EventTypes.SEAL, stateKey), event, filter);
+    }
+
+    /** Returns the newest event that lacks {@code event} in its past, in the lineage of a key of the current state. */
+    @Nullable
+    StateEvent findNewestNonDescendant(StoredEvent event, String type, String stateKey) {
+        StateEvent current = room.getCurrentState().get(type, stateKey);
+        return current == null
+                ? null
+                : current.skipInLineage(other -> ancestry.isInPast(room, event, other.getPosition()));
+    }
+
+    private boolean isInCurrentLineage(StateEvent event) {
+        StateEvent current = room.getCurrentState().get(event.getType(), event.getStateKey());
+        return current != null && current.hasInLineage(event);
+    }
+
+    private boolean isDemotion(StateEvent levelsEvent, String userId, boolean isRedaction) {
+        PowerLevels before = room.getStateGraph().getPowerLevels(levelsEvent.getReplacedEvent());
+        PowerLevels after = room.getStateGraph().getPowerLevels(levelsEvent);
+        return isRedaction
+                ? before.permitsRedaction(userId) && !after.permitsRedaction(userId)
+                : after.getUserLevel(userId) < before.getUserLevel(userId);
+    }
+
+    private boolean hasConcurrentCandidate(Key key, StoredEvent event, Predicate<StateEvent> filter) {
+        updateIndex();
+        Int2ObjectMap<List<StateEvent>> branches = candidates.get(key);
+        return branches != null
+                && branches.values().stream()
+                        .anyMatch(
+                                branch -> streamConcurrentEvents(branch, event).anyMatch(filter));
+    }
+
+    /** On one branch the ancestors of {@code event} come first and its descendants last, so the rest is one range. */
+    private Stream<StateEvent> streamConcurrentEvents(List<StateEvent> branch, StoredEvent event) {
+        List<StateEvent> nonAncestors = branch.subList(
+                countPrefix(branch, other -> room.getStateGraph().includesEvent(event.getFrontierAfter(), other)),
+                branch.size());
+        Predicate<StateEvent> isConcurrent = other -> !ancestry.isInPast(room, event, other.getPosition());
+        return nonAncestors.isEmpty() || !isConcurrent.test(nonAncestors.getFirst())
+                ? Stream.empty()
+                : nonAncestors.subList(0, countPrefix(nonAncestors, isConcurrent)).stream();
+    }
+
+    /** Returns the number of elements that satisfy {@code condition}, which must hold for a prefix of {@code events}. */
+    private static int countPrefix(List<StateEvent> events, Predicate<StateEvent> condition) {
+        int low = 0;
+        int high = events.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (condition.test(events.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private void updateIndex() {
+        StateGraph graph = room.getStateGraph();
+        for (; indexedCount < graph.getCommittedEventCount(); indexedCount++) {
+            StateEvent event = graph.getEvent(indexedCount);
+            Key key = new Key(event.getType(), event.getStateKey());
+            if (key.equals(POWER_LEVELS_KEY) || key.type.equals(EventTypes.SEAL) || isRemoval(event)) {
+                candidates
+                        .computeIfAbsent(key, _ -> new Int2ObjectOpenHashMap<>(1))
+                        .computeIfAbsent(room.getEvent(event.getPosition()).getBranchIndex(), _ -> new ArrayList<>(1))
+                        .add(event);
+            }
+        }
+    }
+
+    private static boolean isRemoval(StateEvent event) {
+        return event.getMembership() == Membership.BAN
+                || (event.getMembership() == Membership.LEAVE && isJoinOrInvite(event.getReplacedEvent()));
+    }
+
+    private static boolean isJoinOrInvite(@Nullable StateEvent event) {
+        return event != null
+                && (event.getMembership() == Membership.JOIN || event.getMembership() == Membership.INVITE);
+    }
+}

@@ -1,0 +1,182 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.Contents;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
+class CanceledRedactionTest extends TwoServerRoom {
+    private final EventId target = alice.sendText(room, "kept");
+
+    @BeforeEach
+    void promoteModerators() {
+        setLevels(creator, 50, 0);
+        healServers();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"leave", "ban"})
+    void rejoinDoesNotApproveRedaction(String removal) {
+        creator.setMembership(room, bob, removal);
+        bob.redactEvent(room, target);
+        healServers();
+        creator.setMembership(room, bob, "leave");
+        healServers();
+        bob.joinRoom(room);
+
+        assertOnlyNewRedactionApplies();
+    }
+
+    @Test
+    void promotionDoesNotApproveRedaction() {
+        setLevels(creator, 0, 0);
+        bob.redactEvent(room, target);
+        healServers();
+        setLevels(creator, 50, 0);
+
+        assertOnlyNewRedactionApplies();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user:@bob:east.test", "server:east.test"})
+    void liftedSealDoesNotApproveRedaction(String stateKey) {
+        creator.setSeal(room, stateKey, true);
+        bob.redactEvent(room, target);
+        healServers();
+        bob.redactEvent(room, target);
+        creator.setSeal(room, stateKey, false);
+
+        assertOnlyNewRedactionApplies();
+    }
+
+    @Test
+    void promotionDoesNotApproveRedactionAfterCanceledPromotion() {
+        setLevels(creator, 0, 0);
+        healServers();
+        creator.setLevel(room, carol, 0);
+        setLevels(carol, 50, 0);
+        bob.redactEvent(room, target);
+        healServers();
+        setLevels(creator, 50, 0);
+
+        assertOnlyNewRedactionApplies();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"leave", "ban"})
+    void secondRemovalDoesNotApproveRedaction(String removal) {
+        creator.setMembership(room, bob, removal);
+        bob.redactEvent(room, target);
+        carol.setMembership(room, bob, removal);
+
+        assertTextIsShown();
+    }
+
+    @Test
+    void secondDemotionDoesNotApproveRedaction() {
+        setLevels(creator, 0, 0);
+        bob.redactEvent(room, target);
+        setLevels(carol, 10, 0);
+
+        assertTextIsShown();
+    }
+
+    @Test
+    void concurrentLevelsDoNotApproveRedaction() {
+        setLevels(carol, 50, 10);
+        setLevels(creator, 0, 0);
+        bob.redactEvent(room, target);
+
+        assertTextIsShown();
+    }
+
+    @Test
+    void banCancelsRedactionOfAnotherUserOfTheSameServer() {
+        EventId localTarget = carol.sendText(room, "local");
+        EventId ownTarget = bob.sendText(room, "own");
+        healServers();
+        creator.setMembership(room, bob, "ban");
+        bob.redactEvent(room, localTarget);
+        bob.redactEvent(room, ownTarget);
+        healServers();
+
+        assertThat(alice.readTexts(room)).containsExactly("kept", "local", "");
+        assertOneHistory();
+    }
+
+    @Test
+    void lowerLevelThatPermitsRedactionsCancelsNothing() {
+        setLevels(creator, 75, 0);
+        healServers();
+        setLevels(creator, 50, 0);
+        bob.redactEvent(room, target);
+        healServers();
+
+        assertThat(alice.readTexts(room)).containsExactly("");
+    }
+
+    @Test
+    void removedAdministratorCannotCancelRedactionWithBackdatedKick() {
+        TestServer hostile = east.forkServer();
+        bob.redactEvent(room, target);
+        healServers();
+        creator.setMembership(room, carol, "ban");
+        hostile.getUser("carol").setMembership(room, bob, "leave");
+        west.pullFrom(hostile, room);
+
+        assertThat(alice.readTexts(room)).containsExactly("");
+    }
+
+    @Test
+    void onlyValidRedactionBlanksRoomNameInInvites() {
+        EventId name = creator.setState(room, "m.room.name", "", "{'name':'Clinic'}");
+        creator.setLevel(room, carol, 50);
+        healServers();
+        bob.redactEvent(room, name);
+        healServers();
+        assertThat(readInviteContent(name)).contains("Clinic");
+
+        carol.redactEvent(room, name);
+        healServers();
+        assertThat(readInviteContent(name)).isEqualTo("{}");
+    }
+
+    private String readInviteContent(EventId eventId) {
+        Room stored = west.getRoom(room);
+        return new String(
+                Contents.redactIfTargeted(west.store, stored, stored.findPosition(eventId))
+                        .content(),
+                UTF_8);
+    }
+
+    private void setLevels(TestUser sender, int bobLevel, int aliceLevel) {
+        sender.setState(
+                room,
+                EventTypes.POWER_LEVELS,
+                "",
+                "{'users':{'%s':100,'%s':%d,'%s':%d}}"
+                        .formatted(carol.id(), bob.id(), bobLevel, alice.id(), aliceLevel));
+    }
+
+    private void assertTextIsShown() {
+        healServers();
+        assertThat(alice.readTexts(room)).containsExactly("kept");
+        west.restartServer(west.store);
+        assertOneHistory();
+    }
+
+    private void assertOnlyNewRedactionApplies() {
+        assertTextIsShown();
+        bob.redactEvent(room, target);
+        healServers();
+        assertThat(alice.readTexts(room)).containsExactly("");
+    }
+}
