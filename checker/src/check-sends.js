@@ -35,12 +35,12 @@ function matchesSend(send, event) {
   return (send.state_key ?? null) === event.stateKey && isSentContent(event, send.content);
 }
 
-/** Whether the event is an automatic seal as docs/history.md allows. @param {RoomEvent} event */
+/** Whether the event is an automatic seal, or its lift, as docs/history.md allows. @param {RoomEvent} event */
 function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAfter }) {
   if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
   const [seal] = frontierAfter.events;
   const ignored = findIgnoredEvent(room, seal);
-  if (seal.content.sealed !== true || seal.content.automatic !== true || ignored?.sender !== sender) return false;
+  if (seal.content.automatic !== true || ignored?.sender !== sender) return false;
   const isRemoval = ignored.type === MEMBER && `user:${ignored.stateKey}` === stateKey;
   return ignored.isPowerEvent && (isRemoval || ignored.type === POWER_LEVELS);
 }
@@ -210,8 +210,8 @@ class SendChecker {
         candidates.splice(matchIndex, 1);
       } else if (isAutomaticSeal(event)) {
         const target = run.serversByName.get(getServerName(String(event.stateKey).slice("user:".length)));
-        if (!target?.isHonest || target.diskLosses.length > 0) continue;
-        const message = `an automatic seal names ${event.stateKey}, whose server is honest and never lost its disk`;
+        if (!target?.isHonest || event.frontierAfter.events[0].content.sealed !== true) continue;
+        const message = `an automatic seal names ${event.stateKey}, whose server is honest`;
         report.addViolation("honest_seal", { room: room.index, event_id: formatId(event.id) }, message);
       } else if (event.stateKey === null || setup?.[event.index] === 0) {
         const message = `${event.type} by ${event.sender} has no send of its own: ${event.content?.slice(0, 200)}`;

@@ -22,6 +22,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
@@ -36,6 +37,7 @@ import org.dunmore.weft.federation.gateway.JoinFetcher;
 import org.dunmore.weft.federation.gateway.JoinPrefetcher;
 import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.gateway.Offers;
+import org.dunmore.weft.federation.gateway.OriginProbes;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.gateway.OwnEventDelivery;
 import org.dunmore.weft.federation.gateway.RemovalSearch;
@@ -90,6 +92,7 @@ public final class Node implements Protocol, RoomGateway {
     private final Relays relays;
     private final MemberEventDelivery memberEvents;
     private final Offers offers;
+    private final OriginProbes originProbes;
     private final RemovalSearch removalSearch;
     private final RoomRecovery recovery;
     private final Bundles bundles;
@@ -132,7 +135,8 @@ public final class Node implements Protocol, RoomGateway {
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
         inviteInbox = new InviteInbox(context);
         memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox);
-        offers = new Offers(context, peers, outbox);
+        offers = new Offers(context);
+        originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
         bundles = new Bundles(
                 context, peers.getDirectory(), replicator, inviteInbox, memberEvents, () -> requireNonNull(eraser));
@@ -348,8 +352,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis) {
-        return offers.offerEvent(requireNonNull(context.rooms().findRoom(roomId)), position, serverName, timeoutMillis);
+    public OriginProbe createProbe(RoomId roomId, int position, String serverName) {
+        return originProbes.createProbe(requireNonNull(context.rooms().findRoom(roomId)), position, serverName);
     }
 
     @Override
@@ -451,6 +455,10 @@ public final class Node implements Protocol, RoomGateway {
                 case Offer offer -> {
                     offers.answerOffer(connection, offer);
                     replicator.handleMessage(connection, offer);
+                }
+                case Message.Heads heads -> {
+                    originProbes.handleHeads(connection, heads);
+                    return replicator.handleMessage(connection, heads);
                 }
                 case RecoveryMessage recoveryMessage -> {
                     return recovery.handleMessage(connection, recoveryMessage);

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 
@@ -58,12 +59,8 @@ public interface RoomGateway {
     /** Sets the function from a peer's name and request to the response, which is at most 256 KiB. */
     void setQueryHandler(BiFunction<String, byte[], byte[]> handler);
 
-    /**
-     * Offers the event at {@code position} to {@code serverName} directly. Completes with true when that server holds it
-     * and this server holds all that the other had by then. Completes with false after {@code timeoutMillis} on open
-     * connections, or if the offers get no answer. Without contact it does not complete.
-     */
-    CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
+    /** Returns an inactive probe that can offer the event at {@code position} to {@code serverName} directly. */
+    OriginProbe createProbe(RoomId roomId, int position, String serverName);
 
     /** Returns how much of the CPU large gaps need now, so that bulk work for clients can leave it to them. */
     CatchUpState getCatchUpState();

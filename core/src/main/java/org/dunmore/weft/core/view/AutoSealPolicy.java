@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,90 +10,88 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.TreeSet;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.view.EvasionEvidence.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this server seals a remote user whose events ignore a ban, kick or demotion that a local user wrote
- * (docs/history.md). Such events are normal after a split, so the user's server first gets two offers.
+ * Decides when this server seals a remote user whose events ignore a ban, kick or demotion that a local user wrote, and when
+ * it lifts a provisional seal (docs/history.md). Such events are normal after a split, so {@link EvasionEvidence} decides.
  */
 public final class AutoSealPolicy {
-    /** The contact time for an offer, plus {@link #TIMEOUT_MILLIS_PER_EVENT} for each event of the room. */
-    public static final long BASE_TIMEOUT_MILLIS = 600_000;
-
-    /** An event of 50 bytes at 16 kbit/s. No backlog has more events than the room. */
-    private static final long TIMEOUT_MILLIS_PER_EVENT = 25;
-
-    private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
-
-    /** The contact time for a second offer if the first timed out. */
-    private static final long RETRY_TIMEOUT_MILLIS = 15_000;
-
     /** Limits the time that a poll takes from a catch-up. */
     private static final int MAX_EVENTS_PER_POLL = 4096;
 
+    /** Limits the time that a poll spends on the search for provisional seals after a start. */
+    private static final int MAX_INITIAL_ROOMS_PER_POLL = 16;
+
+    /** Every pack of a backlog but the last has 256 events or 48 KiB of content, and so exceeds one of these two values. */
+    private static final int MIN_BULK_EVENT_COUNT = 64;
+
+    private static final int MIN_BULK_CONTENT_BYTES = 16 << 10;
+
     private final String serverName;
     private final ViewRegistry views;
-    private final Gateway gateway;
+    private final OriginProbe.Factory probeFactory;
     private final Int2ObjectMap<Watch> watchesByRoomNumber = new Int2ObjectOpenHashMap<>();
     private final Set<Room> roomsToCheck = new LinkedHashSet<>();
-
-    /** The service of federation that the policy needs. */
-    @FunctionalInterface
-    public interface Gateway {
-        /**
-         * Completes with true when {@code serverName} holds the event at {@code position} and this server holds all that
-         * it wrote before that, or with false after {@code timeoutMillis} of direct contact.
-         */
-        CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis);
-    }
+    private final ArrayDeque<Room> initialRooms;
+    private long pollIndex;
 
     /** An event that this server should author. */
     public record Action(Room room, EventBody body) {}
 
-    private record SuspicionKey(int ignoredPosition, String serverName) {}
+    private record SuspicionKey(StateEvent change, String serverName) {}
 
     /** The events of one server that ignore one state event. */
     private static final class Suspicion {
-        /** The latest such event of each user since the first offer ended. */
+        final EvasionEvidence evidence;
+
+        /** The latest such event of each user since the last verdict. */
         final Map<String, Integer> positionsByUser = new TreeMap<>();
 
-        /** The offer in progress. */
-        @Nullable
-        CompletableFuture<Boolean> future;
+        final Set<String> provisionallySealedUsers = new TreeSet<>();
 
-        /** The length of the log when the first offer ended. */
-        int offerLength = Integer.MAX_VALUE;
+        Suspicion(EvasionEvidence evidence) {
+            this.evidence = evidence;
+        }
 
-        boolean timedOut;
+        boolean isActive() {
+            return evidence.isOffering() || !provisionallySealedUsers.isEmpty();
+        }
     }
 
-    public AutoSealPolicy(RoomRegistry rooms, ViewRegistry views, Gateway gateway) {
+    public AutoSealPolicy(RoomRegistry rooms, ViewRegistry views, OriginProbe.Factory probeFactory) {
         this.serverName = rooms.getServerName();
         this.views = views;
-        this.gateway = gateway;
-        rooms.getRooms().forEach(room -> watchesByRoomNumber.put(room.getNumber(), new Watch(room, room.getLength())));
+        this.probeFactory = probeFactory;
+        initialRooms = new ArrayDeque<>(rooms.getRooms());
+        initialRooms.forEach(room -> watchesByRoomNumber.put(room.getNumber(), new Watch(room, room.getLength())));
         rooms.addAppendListener(roomsToCheck::add);
     }
 
-    /** Examines the events that arrived and the offers that ended since the last call. Call it about once a second. */
+    /** Examines the events and the answers that arrived since the last call. Call it about once a second. */
     public List<Action> pollActions() {
+        pollIndex++;
+        for (int count = 0; count < MAX_INITIAL_ROOMS_PER_POLL && !initialRooms.isEmpty(); count++) {
+            roomsToCheck.add(initialRooms.remove());
+        }
         List<Action> actions = new ArrayList<>();
         for (Room room : List.copyOf(roomsToCheck)) {
             Watch watch = watchesByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new Watch(room, 0));
-            watch.scanEvents();
-            if (!watch.finishOffers(actions) && watch.scannedLength == room.getLength()) {
+            boolean isBulk = watch.scanEvents();
+            if (!watch.judgeSuspicions(isBulk, actions) && watch.scannedLength == room.getLength()) {
                 roomsToCheck.remove(room);
             }
         }
@@ -108,6 +107,7 @@ public final class AutoSealPolicy {
         private final Room room;
         private final Evasions evasions;
         private final Map<SuspicionKey, Suspicion> suspicions = new LinkedHashMap<>();
+        private int scannedStateCount;
         private RoomState state = RoomState.EMPTY;
 
         /** Whether a local user has removed a remote one or changed the power levels. If not, no event is examined. */
@@ -116,95 +116,158 @@ public final class AutoSealPolicy {
         Watch(Room room, int scannedLength) {
             this.room = room;
             this.scannedLength = scannedLength;
-            evasions = new Evasions(room);
+            evasions = new Evasions(room, views, AutoSealPolicy.this::isLocal);
         }
 
-        void scanEvents() {
-            if (!hasLocalModeration) {
-                RoomState oldState = state;
-                state = room.getCurrentState();
-                state.forEachDifference(oldState, this::recordChange);
-            }
+        /** Returns whether the new events that lack a part of the current state amount to a pack of a backlog. */
+        boolean scanEvents() {
+            scanStateEvents();
             if (!hasLocalModeration) {
                 scannedLength = room.getLength();
-                return;
+                return false;
             }
-            state = RoomState.EMPTY;
+            RoomState oldState = state;
+            state = room.getCurrentState();
+            state.forEachDifference(oldState, (_, newEvent) -> watchIfProvisionalSeal(newEvent));
+            int eventCount = 0;
+            long contentBytes = 0;
             int endPosition = Math.min(room.getLength(), scannedLength + MAX_EVENTS_PER_POLL);
             for (; scannedLength < endPosition; scannedLength++) {
                 StoredEvent event = room.getEvent(scannedLength);
-                StateEvent ignored = findUnsealedEvasion(event);
-                if (ignored != null) {
-                    recordEvasion(event, ignored);
+                if (event.getFrontierBefore() != room.getCurrentFrontier() && ++eventCount < MIN_BULK_EVENT_COUNT) {
+                    contentBytes += event.getPackedBody().getContentLength();
                 }
+                StateEvent change = findEvadedChange(event);
+                if (change != null) {
+                    recordEvasion(event, change);
+                }
+            }
+            return eventCount >= MIN_BULK_EVENT_COUNT || contentBytes >= MIN_BULK_CONTENT_BYTES;
+        }
+
+        /** Returns whether a suspicion needs further polls. */
+        boolean judgeSuspicions(boolean isBulk, List<Action> actions) {
+            suspicions.forEach((key, suspicion) -> {
+                Verdict verdict = suspicion.evidence.pollVerdict(pollIndex, isBulk);
+                if (verdict != Verdict.NONE) {
+                    sealUsers(suspicion, key.change, verdict, actions);
+                } else if (!suspicion.provisionallySealedUsers.isEmpty()
+                        && scannedLength == room.getLength()
+                        && suspicion.evidence.isQuiet(pollIndex)) {
+                    liftSeals(suspicion, key.change, actions);
+                }
+            });
+            return suspicions.values().stream().anyMatch(Suspicion::isActive);
+        }
+
+        private void sealUsers(Suspicion suspicion, StateEvent change, Verdict verdict, List<Action> actions) {
+            suspicion.positionsByUser.forEach((userId, position) -> {
+                StoredEvent event = room.getEvent(position);
+                if (change.equals(findEvadedChange(event))
+                        && !views.getView(room).isVoid(event)) {
+                    // A server cannot reveal its void events a second time by settling.
+                    boolean isFinal = verdict == Verdict.FINAL || findLift(userId, change) != null;
+                    actions.add(new Action(room, AutomaticSeals.createSeal(userId, change, isFinal)));
+                }
+            });
+            suspicion.positionsByUser.clear();
+        }
+
+        private void liftSeals(Suspicion suspicion, StateEvent change, List<Action> actions) {
+            for (String userId : suspicion.provisionallySealedUsers) {
+                StateEvent seal = findSeal(userId);
+                if (seal != null && change.equals(findProvisionalCause(seal))) {
+                    actions.add(new Action(room, AutomaticSeals.createLift(userId, change)));
+                }
+            }
+            suspicion.provisionallySealedUsers.clear();
+            suspicion.evidence.clearProvisionalEvidence();
+        }
+
+        private void watchIfProvisionalSeal(@Nullable StateEvent newEvent) {
+            StateEvent change = newEvent == null ? null : findProvisionalCause(newEvent);
+            if (newEvent != null && change != null) {
+                String userId = newEvent.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length());
+                Suspicion suspicion = getSuspicion(change, userId);
+                suspicion.provisionallySealedUsers.add(userId);
+                suspicion.evidence.startOffer();
             }
         }
 
-        /** Returns whether an offer is still in progress. */
-        boolean finishOffers(List<Action> actions) {
-            suspicions.forEach((key, suspicion) -> {
-                if (suspicion.future == null || !suspicion.future.isDone()) {
-                    return;
-                }
-                suspicion.timedOut = !suspicion.future.join();
-                suspicion.future = null;
-                suspicion.offerLength = room.getLength();
-                suspicion.positionsByUser.forEach((userId, position) -> {
-                    StateEvent ignored = findUnsealedEvasion(room.getEvent(position));
-                    if (ignored != null && ignored.getPosition() == key.ignoredPosition) {
-                        actions.add(new Action(room, Seals.createAutomaticSeal(userId, ignored)));
-                    }
-                });
-                suspicion.positionsByUser.clear();
-            });
-            return suspicions.values().stream().anyMatch(suspicion -> suspicion.future != null);
-        }
-
-        private void recordChange(@Nullable StateEvent oldEvent, @Nullable StateEvent newEvent) {
-            for (StateEvent event = newEvent;
-                    event != null && !event.equals(oldEvent);
-                    event = event.getReplacedEvent()) {
+        /** Reads the state graph, because a change that was overridden is in no lineage of the current state. */
+        private void scanStateEvents() {
+            StateGraph graph = room.getStateGraph();
+            for (; !hasLocalModeration && scannedStateCount < graph.getCommittedEventCount(); scannedStateCount++) {
+                StateEvent event = graph.getEvent(scannedStateCount);
                 boolean isRemoval =
                         (event.getMembership() == Membership.BAN || event.getMembership() == Membership.LEAVE)
                                 && !isLocal(event.getStateKey());
                 boolean isLevelChange =
                         event.getType().equals(EventTypes.POWER_LEVELS) && event.getReplacedEvent() != null;
-                hasLocalModeration |= (isRemoval || isLevelChange) && isLocal(event.getSender());
+                hasLocalModeration = (isRemoval || isLevelChange) && isLocal(event.getSender());
             }
         }
 
-        /** Returns the local user's change that a remote user's {@code event} ignores, unless a seal has decided that. */
-        private @Nullable StateEvent findUnsealedEvasion(StoredEvent event) {
-            StateEvent ignored = evasions.findIgnoredEvent(event);
-            if (ignored == null || !isLocal(ignored.getSender()) || isLocal(event.getSender())) {
+        /** Returns the change that {@code event} names if it is this server's provisional seal of a remote user, or null. */
+        private @Nullable StateEvent findProvisionalCause(StateEvent event) {
+            if (!event.getType().equals(EventTypes.SEAL)
+                    || !isLocal(event.getSender())
+                    || !event.getStateKey().startsWith(StateChange.USER_SEAL_PREFIX)
+                    || isLocal(event.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length()))
+                    || !AutomaticSeals.isProvisional(room, event)) {
                 return null;
             }
-            StateEvent seal =
-                    room.getCurrentState().get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
-            boolean isLifted = seal != null
-                    && !Seals.isInForce(room, seal)
-                    && room.getStateGraph().includesEvent(seal.getFrontierBefore(), ignored);
-            return isLifted || views.getView(room).isVoid(event) ? null : ignored;
+            StateEvent change = Seals.findIgnoredEvent(room, event);
+            return change != null && change.getSender().equals(event.getSender()) ? change : null;
         }
 
-        private void recordEvasion(StoredEvent event, StateEvent ignored) {
-            SuspicionKey key = new SuspicionKey(ignored.getPosition(), Identifiers.getServerName(event.getSender()));
-            Suspicion suspicion = suspicions.get(key);
-            if (suspicion == null) {
-                suspicion = new Suspicion();
-                suspicions.put(key, suspicion);
-            } else if (event.getPosition() >= suspicion.offerLength) {
-                suspicion.positionsByUser.put(event.getSender(), event.getPosition());
-            } else {
+        /** Returns the local user's change that a remote user's {@code event} ignores, unless a moderator permits that. */
+        private @Nullable StateEvent findEvadedChange(StoredEvent event) {
+            StateEvent change = evasions.findIgnoredEvent(event);
+            if (change == null || isLocal(event.getSender())) {
+                return null;
+            }
+            StateEvent lift = findLift(event.getSender(), change);
+            return lift == null || AutomaticSeals.isAutomatic(room, lift) ? change : null;
+        }
+
+        /** Returns the current seal event of {@code userId} if it is not in force and follows {@code change}, or null. */
+        private @Nullable StateEvent findLift(String userId, StateEvent change) {
+            StateEvent seal = findSeal(userId);
+            return seal != null
+                            && !Seals.isInForce(room, seal)
+                            && room.getStateGraph().includesEvent(seal.getFrontierBefore(), change)
+                    ? seal
+                    : null;
+        }
+
+        private @Nullable StateEvent findSeal(String userId) {
+            return room.getCurrentState().get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + userId);
+        }
+
+        /** A void event matters only as long as it postpones the lift of a provisional seal. */
+        private void recordEvasion(StoredEvent event, StateEvent change) {
+            String userId = event.getSender();
+            if (!views.getView(room).isVoid(event)) {
+                Suspicion suspicion = getSuspicion(change, userId);
+                suspicion.positionsByUser.put(userId, event.getPosition());
+                suspicion.evidence.recordEvent(event.getPosition());
                 return;
             }
-            if (suspicion.future == null) {
-                long timeoutMillis = suspicion.timedOut
-                        ? RETRY_TIMEOUT_MILLIS
-                        : Math.min(
-                                MAX_TIMEOUT_MILLIS, BASE_TIMEOUT_MILLIS + TIMEOUT_MILLIS_PER_EVENT * room.getLength());
-                suspicion.future = gateway.offerEvent(room.getId(), key.ignoredPosition, key.serverName, timeoutMillis);
+            for (Suspicion suspicion : suspicions.values()) {
+                if (suspicion.provisionallySealedUsers.contains(userId)) {
+                    suspicion.evidence.recordEvent(event.getPosition());
+                }
             }
+        }
+
+        private Suspicion getSuspicion(StateEvent change, String userId) {
+            return suspicions.computeIfAbsent(
+                    new SuspicionKey(change, Identifiers.getServerName(userId)),
+                    key -> new Suspicion(new EvasionEvidence(
+                            room,
+                            change,
+                            probeFactory.createProbe(room.getId(), change.getPosition(), key.serverName))));
         }
     }
 }

@@ -1,5 +1,11 @@
 package org.dunmore.weft.core.view;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -10,32 +16,82 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the ban, kick or demotion that an event ignores. */
 final class Evasions {
+    private static final int MAX_CACHED_SEARCHES = 256;
+
+    private record SearchKey(Demotions.SendRight right, int frontier) {}
+
     private final Room room;
+    private final ViewRegistry views;
+    private final Predicate<String> moderatorFilter;
     private final Demotions demotions;
 
-    Evasions(Room room) {
+    /** The overridden revocations that were found in the state of {@link #searchFrontier}. */
+    private final Map<SearchKey, Optional<StateEvent>> searches = new HashMap<>();
+
+    private int searchFrontier = -1;
+
+    /** Only the changes whose sender {@code moderatorFilter} accepts are found. */
+    Evasions(Room room, ViewRegistry views, Predicate<String> moderatorFilter) {
         this.room = room;
+        this.views = views;
+        this.moderatorFilter = moderatorFilter;
         demotions = new Demotions(room);
     }
 
     /**
-     * Returns the state event that took away the sender's right to send {@code event}, if the current state still denies
-     * that right and the accepted {@code event} ignores it. Otherwise returns null.
+     * Returns a state event that took away the sender's right to send the accepted {@code event}, and that the event ignores.
+     * It is the cause for which the current state denies that right, or else one that a concurrent event has overridden.
      */
     @Nullable
     StateEvent findIgnoredEvent(StoredEvent event) {
         if (!event.isAccepted() || event.isMerge() || event.getFrontierBefore() == room.getCurrentFrontier()) {
             return null;
         }
-        StateEvent cause = findCauseOfDenial(event.getSender(), event.getType(), event.isState());
-        return cause == null
-                        || cause.getPosition() == event.getPosition()
-                        || !room.getStateGraph().ignoresEvent(event.getFrontierBefore(), cause)
-                ? null
-                : cause;
+        Demotions.SendRight right = new Demotions.SendRight(event.getSender(), event.getType(), event.isState());
+        StateEvent cause = findCauseOfDenial(right);
+        if (cause != null
+                && moderatorFilter.test(cause.getSender())
+                && cause.getPosition() != event.getPosition()
+                && room.getStateGraph().ignoresEvent(event.getFrontierBefore(), cause)) {
+            return cause;
+        }
+        if (searchFrontier != room.getCurrentFrontier() || searches.size() == MAX_CACHED_SEARCHES) {
+            searchFrontier = room.getCurrentFrontier();
+            searches.clear();
+        }
+        return searches.computeIfAbsent(
+                        new SearchKey(right, event.getFrontierBefore()), _ -> findOverriddenRevocation(event, right))
+                .orElse(null);
     }
 
-    private @Nullable StateEvent findCauseOfDenial(String sender, String type, boolean isState) {
+    private Optional<StateEvent> findOverriddenRevocation(StoredEvent event, Demotions.SendRight right) {
+        RightRevocations revocations = views.getView(room).getRevocations();
+        List<StateEvent> matches = new ArrayList<>(1);
+        var _ = revocations.hasConcurrentRevocation(
+                event,
+                revocation -> moderatorFilter.test(revocation.getSender())
+                        && isOverridden(revocation)
+                        && deniesRight(revocation, right)
+                        && revocations.isEffective(revocation)
+                        && matches.add(revocation));
+        return matches.stream().findFirst();
+    }
+
+    private boolean isOverridden(StateEvent revocation) {
+        StateEvent current = room.getCurrentState().get(revocation.getType(), revocation.getStateKey());
+        return (current == null || !current.hasInLineage(revocation))
+                && !room.getStateGraph().ignoresEvent(room.getCurrentFrontier(), revocation);
+    }
+
+    private boolean deniesRight(StateEvent revocation, Demotions.SendRight right) {
+        return revocation.getType().equals(EventTypes.MEMBER)
+                || (!right.type().equals(EventTypes.MEMBER)
+                        && !right.isGrantedBy(room.getState(
+                                room.getEvent(revocation.getPosition()).getFrontierAfter())));
+    }
+
+    private @Nullable StateEvent findCauseOfDenial(Demotions.SendRight right) {
+        String sender = right.userId();
         RoomState state = room.getCurrentState();
         StateEvent member = state.get(EventTypes.MEMBER, sender);
         StateEvent removal =
@@ -44,7 +100,8 @@ final class Evasions {
         if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        Demotions.Right right = new Demotions.SendRight(sender, type, isState);
-        return type.equals(EventTypes.MEMBER) || right.isGrantedBy(state) ? null : demotions.findDemotion(right);
+        return right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)
+                ? null
+                : demotions.findDemotion(right);
     }
 }

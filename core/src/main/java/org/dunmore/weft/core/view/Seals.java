@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.StateChange;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -17,7 +16,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The seals that are in force in a room's current state. */
 public final class Seals {
@@ -25,7 +23,7 @@ public final class Seals {
     public static final String SEALED = "sealed";
 
     /** The content property that names a state event. The seal spares the events that have that one in their past. */
-    private static final String IGNORED_EVENT = "ignored_event";
+    static final String IGNORED_EVENT = "ignored_event";
 
     private record Seal(StateEvent event, @Nullable StateEvent ignoredEvent) {}
 
@@ -46,24 +44,10 @@ public final class Seals {
                 .booleanValue(false);
     }
 
-    /** Returns a seal of the events of {@code userId} that ignore {@code ignoredEvent}, in the name of that event's sender. */
-    static EventBody createAutomaticSeal(String userId, StateEvent ignoredEvent) {
-        ObjectNode content = Json.MAPPER
-                .createObjectNode()
-                .put(SEALED, true)
-                .put("automatic", true)
-                .put(IGNORED_EVENT, ignoredEvent.getId().toString());
-        return new EventBody(
-                ignoredEvent.getSender(),
-                EventTypes.SEAL,
-                StateChange.USER_SEAL_PREFIX + userId,
-                Json.MAPPER.writeValueAsBytes(content));
-    }
-
     /** Records that the current state now has {@code seal} at {@code stateKey}. */
     void updateSeal(String stateKey, @Nullable StateEvent seal) {
         if (seal != null && isInForce(room, seal)) {
-            sealsByStateKey.put(stateKey, new Seal(seal, findIgnoredEvent(seal)));
+            sealsByStateKey.put(stateKey, new Seal(seal, findIgnoredEvent(room, seal)));
         } else {
             sealsByStateKey.remove(stateKey);
         }
@@ -114,7 +98,7 @@ public final class Seals {
     }
 
     private boolean coversEvent(StateEvent seal, StoredEvent event) {
-        return isInForce(room, seal) && !isSpared(event, findIgnoredEvent(seal));
+        return isInForce(room, seal) && !isSpared(event, findIgnoredEvent(room, seal));
     }
 
     private boolean isSpared(StoredEvent event, @Nullable StateEvent ignoredEvent) {
@@ -132,7 +116,7 @@ public final class Seals {
     }
 
     /** Only an ancestor counts, because every server that holds the seal holds it too. */
-    private @Nullable StateEvent findIgnoredEvent(StateEvent seal) {
+    static @Nullable StateEvent findIgnoredEvent(Room room, StateEvent seal) {
         EventId eventId = Contents.findEventId(room.getEvent(seal.getPosition()).getBody(), IGNORED_EVENT);
         int position = eventId == null ? -1 : room.findPosition(eventId);
         StoredEvent stored = position < 0 ? null : room.getEvent(position);

@@ -10,8 +10,8 @@ public abstract class Delivery {
     public enum Kind {
         /** There are a few offers for each room, and a recipient may refuse one forever, so they have no window. */
         OFFER(Integer.MAX_VALUE, 100, 30_000),
-        /** The recipient must answer regularly. */
-        PERIODIC_OFFER(Integer.MAX_VALUE, 5000, 5000),
+        /** Each repetition also requests the recipient's heads, which take about 70 bytes for each member. */
+        PERIODIC_OFFER(Integer.MAX_VALUE, 5000, 60_000),
         /** A full inbox costs 32 invites of about 1 kB in 300 s, which is under 1 kbit/s. */
         INVITE(32, 2000, 300_000),
         INVITE_UPDATE(32, 2000, 300_000),

@@ -16,6 +16,7 @@ import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -27,8 +28,10 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.Seals;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Checks the safety promises: at every append, at every start, and on demand. */
 final class PromiseChecker {
@@ -213,6 +216,7 @@ final class PromiseChecker {
             requirePromise(
                     origin.equals(server), "P5: %s stored %s, which %s never wrote", server, event.getId(), origin);
             requirePromise(event.isAccepted(), "P2: %s wrote the unauthorized event %s", server, event.getId());
+            checkAutomaticSeal(event);
             requirePromise(
                     event.isMerge() || room.getTipIds().size() == 1 || isFullFirstMemberEvent(event),
                     "P2: %s wrote %s without citing every tip",
@@ -293,6 +297,23 @@ final class PromiseChecker {
         }
         byte[] key = Table.UNPUBLISHED_PROOFS.createKey(room.getNumber(), event.getOriginIndex(), event.getPosition());
         return process.disk.get(key) == null;
+    }
+
+    /** P3: no fault gets a user of an honest server sealed automatically, even if the seal hides nothing or is lifted. */
+    private void checkAutomaticSeal(StoredEvent event) {
+        if (event.isState() && event.getType().equals(EventTypes.SEAL)) {
+            EventBody body = event.getBody();
+            ObjectNode content = Contents.parseContent(body);
+            String stateKey = requireNonNull(body.stateKey());
+            SimulatedServer target = serversByName.get(stateKey.substring(stateKey.lastIndexOf(':') + 1));
+            requirePromise(
+                    !content.has("automatic")
+                            || !content.path(Seals.SEALED).booleanValue(false)
+                            || (target != null && !target.isHonest()),
+                    "P3: the automatic seal %s names %s, whose server is honest",
+                    event.getId(),
+                    stateKey);
+        }
     }
 
     /** P3: only a moderator's own seal hides an event of an honest server. The workload seals no servers. */

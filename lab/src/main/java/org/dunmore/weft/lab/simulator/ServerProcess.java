@@ -129,7 +129,7 @@ public final class ServerProcess implements TimeSource {
     void start(Protocol wrappedProtocol) {
         protocol = node.getRelays().addTunnels(wrappedProtocol, this::createTlsSession);
         runTask(() -> {});
-        pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::offerEvent));
+        pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::createProbe));
     }
 
     void stop(boolean sendsResets) {

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
@@ -30,7 +31,9 @@ class BackdateAfterBanTest {
         NONE,
         CONFIRMED,
         NOT_YET_HELD,
-        INVENTED_TIP
+        INVENTED_TIP,
+        NO_HEADS,
+        INVENTED_HEAD
     }
 
     private Answer answer = Answer.NONE;
@@ -62,7 +65,9 @@ class BackdateAfterBanTest {
         "mute, NONE, 85",
         "mute, CONFIRMED, 15",
         "mute, NOT_YET_HELD, 630",
-        "ban, INVENTED_TIP, 630"
+        "ban, INVENTED_TIP, 630",
+        "ban, NO_HEADS, 630",
+        "mute, INVENTED_HEAD, 630"
     })
     void anEvadingUserIsSealedAndErasesNothing(String change, Answer attackerAnswer, int sealSeconds) {
         answer = attackerAnswer;
@@ -159,6 +164,14 @@ class BackdateAfterBanTest {
 
         @Override
         public boolean permitsInbound(PeerConnection peer, Message message) {
+            if (message instanceof Message.HeadsRequest && answer == Answer.INVENTED_HEAD) {
+                Head head = new Head(context.identity.certificate().key(), 1_000_000, context.drawEventId(), false);
+                peer.sendMessage(new Message.Heads(roomId, List.of(head)));
+                return false;
+            }
+            if (message instanceof Message.HeadsRequest && answer == Answer.NO_HEADS) {
+                return false;
+            }
             if (message instanceof Message.Offer offer && answer != Answer.NONE) {
                 EventId tip = answer == Answer.INVENTED_TIP ? context.drawEventId() : offer.eventId();
                 peer.sendMessage(

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
@@ -106,8 +107,8 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Boolean> offerEvent(RoomId roomId, int position, String serverName, long timeoutMillis) {
-        return new CompletableFuture<>();
+    public OriginProbe createProbe(RoomId roomId, int position, String serverName) {
+        return new FakeOriginProbe();
     }
 
     @Override

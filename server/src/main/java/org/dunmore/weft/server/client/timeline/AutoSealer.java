@@ -25,7 +25,7 @@ final class AutoSealer {
 
     static void startPolling(ServerContext context, ViewRegistry views) {
         AutoSealer sealer = new AutoSealer(context);
-        AutoSealPolicy policy = new AutoSealPolicy(context.rooms(), views, context.gateway()::offerEvent);
+        AutoSealPolicy policy = new AutoSealPolicy(context.rooms(), views, context.gateway()::createProbe);
         var _ = context.eventLoop().scheduleWithFixedDelay(() -> sealer.pollPolicy(policy), 1, 1, TimeUnit.SECONDS);
     }
 

@@ -2,16 +2,26 @@ package org.dunmore.weft.server.client.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.OriginProbe;
+import org.dunmore.weft.server.client.FakeOriginProbe;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** East never fetches West's events, as a server that ignores them. Each test ends the offers itself. */
+/** East never fetches West's events, as a server that ignores them. Each test answers the probes itself. */
 class AutoSealTest extends TwoServerRoom {
+    private static final int CONTRADICTION_COUNT = 4;
+    private static final int UNEXPLAINED_ARRIVAL_COUNT = 60;
+
+    private long connectionId = 1;
+
     @ParameterizedTest
     @ValueSource(strings = {"ban", "kick", "demotion", "threshold"})
     void sealsAUserWhoIgnoresAChangeAfterItsOffer(String change) {
@@ -24,7 +34,7 @@ class AutoSealTest extends TwoServerRoom {
         evadeUntilSealed();
         sendFromBob("void");
 
-        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion");
+        assertTextsAfterEvasion();
     }
 
     @Test
@@ -33,10 +43,10 @@ class AutoSealTest extends TwoServerRoom {
         sendFromBob("first");
         west.advanceSeconds(7200);
         sendFromBob("second");
-        endOffer(true);
+        settleOffer();
         west.advanceSeconds(7200);
 
-        assertThat(west.offers).hasSize(1);
+        assertThat(west.probes).singleElement().matches(probe -> !probe.isOffering);
         assertThat(findSeal()).isNull();
     }
 
@@ -47,17 +57,15 @@ class AutoSealTest extends TwoServerRoom {
         creator.setLevel(room, bob, 0);
         sendFromBob("permitted");
 
-        assertThat(west.offers).isEmpty();
+        assertThat(west.probes).isEmpty();
     }
 
     @Test
     void doesNotSealAUserWhoWasPromotedDuringTheOffer() {
         creator.setLevel(room, bob, -1);
-        sendFromBob("concurrent");
-        endOffer(true);
-        sendFromBob("evasion");
+        evadeUntilLastOffer();
         creator.setLevel(room, bob, 0);
-        endOffer(true);
+        settleOffer();
 
         assertThat(findSeal()).isNull();
     }
@@ -69,8 +77,8 @@ class AutoSealTest extends TwoServerRoom {
         creator.setSeal(room, "user:" + bob.id(), false);
         sendFromBob("permitted");
 
-        assertThat(west.offers).hasSize(2);
-        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion", "permitted");
+        assertThat(west.probes).singleElement().matches(probe -> !probe.isOffering);
+        assertTextsAfterEvasion("permitted");
     }
 
     @Test
@@ -80,8 +88,8 @@ class AutoSealTest extends TwoServerRoom {
         creator.setMembership(room, bob, "ban");
         sendFromBob("void");
 
-        assertThat(west.offers).hasSize(2);
-        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion");
+        assertThat(west.probes).singleElement().matches(probe -> !probe.isOffering);
+        assertTextsAfterEvasion();
     }
 
     @Test
@@ -94,7 +102,7 @@ class AutoSealTest extends TwoServerRoom {
         bob.joinRoom(room);
         sendFromBob("returned");
 
-        assertThat(alice.readTexts(room)).containsExactly("concurrent", "evasion", "returned");
+        assertTextsAfterEvasion("returned");
         assertOneHistory();
     }
 
@@ -127,21 +135,178 @@ class AutoSealTest extends TwoServerRoom {
         assertThat(alice.readTexts(room)).containsExactly("message");
     }
 
-    private void evadeUntilSealed() {
-        sendFromBob("concurrent");
-        endOffer(false);
-        sendFromBob("evasion");
+    /** The concurrent event of the lower rank or the later time is replayed last. */
+    @ParameterizedTest
+    @ValueSource(strings = {"kick", "demotion"})
+    void sealsAUserWhoIgnoresAnOverriddenChange(String change) {
+        creator.setLevel(room, carol, 100);
+        healServers();
+        east.wallMillis += 60_000;
+        if (change.equals("kick")) {
+            creator.setMembership(room, bob, "leave");
+            bob.setState(room, EventTypes.MEMBER, bob.id(), "{'membership':'join','displayname':'Robert'}");
+        } else {
+            String levels = "{'users':{'" + carol.id() + "':100,'%s':%d}}";
+            creator.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(bob.id(), -1));
+            carol.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(alice.id(), 10));
+        }
+        west.pullFrom(east, room);
+        assertThat(west.getRoom(room).getCurrentState().computeDigest())
+                .isEqualTo(east.getRoom(room).getCurrentState().computeDigest());
+        evadeUntilSealed();
+        sendFromBob("void");
+
+        assertTextsAfterEvasion();
+    }
+
+    @Test
+    void finalSealStaysAfterTheServerSettles() {
+        creator.setMembership(room, bob, "ban");
+        evadeUntilSealed();
+        sendFromBob("void");
+        west.restartServer(west.copyStore());
+        west.advanceSeconds(600);
+
+        assertThat(west.probes).noneMatch(probe -> probe.isOffering);
+        assertTextsAfterEvasion();
+    }
+
+    /** A restore ends the connection. */
+    @Test
+    void doesNotSealForEventsBetweenSettlementsOnDifferentConnections() {
+        creator.setMembership(room, bob, "ban");
+        for (; connectionId < 5 * CONTRADICTION_COUNT; connectionId++) {
+            sendFromBob("restored");
+            settleOffer();
+        }
+
         assertThat(findSeal()).isNull();
-        endOffer(false);
+    }
+
+    /** A third server returns what the settled server has lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotSealForABacklogAfterASettlement(boolean hasLargeEvents) {
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        west.probes.getLast().isBacklogPending = true;
+        for (int pack = 0; pack < 2 * UNEXPLAINED_ARRIVAL_COUNT; pack++) {
+            settleOffer();
+            for (int index = 0; index < (hasLargeEvents ? 1 : 64); index++) {
+                bob.sendText(room, "x".repeat(hasLargeEvents ? 20_000 : 1));
+            }
+            west.pullFrom(east, room);
+            west.advanceSeconds(10);
+        }
+
+        assertThat(findSeal()).isNull();
+    }
+
+    @Test
+    void doesNotSealWithoutAConnection() {
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        west.probes.getLast().isConnected = false;
+        sendUnexplainedEvents(2 * UNEXPLAINED_ARRIVAL_COUNT);
+
+        assertThat(findSeal()).isNull();
+    }
+
+    @Test
+    void doesNotSealWhileTheServerReceivesEventsThatPrecedeTheChange() {
+        creator.setMembership(room, bob, "ban");
+        for (int eventCount = 1; eventCount < 5; eventCount++) {
+            sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT - 1);
+            west.probes.getLast().holdings =
+                    new OriginProbe.Holdings(connectionId, east.getRoom(room).getTipIds(), eventCount);
+        }
+
+        assertThat(findSeal()).isNull();
+    }
+
+    @Test
+    void provisionalSealIsLiftedOnceWhenTheServerSettles() {
+        creator.setMembership(room, bob, "ban");
+        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
+        sendFromBob("delayed");
+        west.advanceSeconds(600);
+        assertThat(alice.readTexts(room)).doesNotContain("delayed");
+        settleOffer();
+        west.advanceSeconds(31);
+        assertThat(alice.readTexts(room)).contains("delayed");
+
+        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
+        sendFromBob("void");
+        settleOffer();
+        west.advanceSeconds(600);
+        assertThat(alice.readTexts(room)).doesNotContain("void");
+    }
+
+    /** The content is that of a seal that d310361 wrote after a timeout. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storedSealIsLiftedAfterAStartOnlyIfItIsAutomatic(boolean isAutomatic) {
+        creator.setMembership(room, bob, "ban");
+        EventId ban = west.getRoom(room).getTipIds().getFirst();
+        creator.setState(
+                room,
+                EventTypes.SEAL,
+                "user:" + bob.id(),
+                "{'sealed':true,'automatic':" + isAutomatic + ",'ignored_event':'" + ban + "'}");
+        bob.sendText(room, "backlog");
+        healServers();
+        west.restartServer(west.copyStore());
+        west.advanceSeconds(600);
+        assertThat(alice.readTexts(room)).isEmpty();
+        if (isAutomatic) {
+            settleOffer();
+        }
+        west.advanceSeconds(31);
+        healServers();
+
+        assertThat(alice.readTexts(room)).isEqualTo(isAutomatic ? List.of("backlog") : List.of());
+        assertOneHistory();
+    }
+
+    private void sendUnexplainedEvents(int count) {
+        for (int index = 0; index < count; index++) {
+            sendFromBob("unexplained");
+            west.advanceSeconds(9);
+        }
+    }
+
+    private void evadeUntilLastOffer() {
+        sendFromBob("concurrent");
+        for (int index = 0; index < CONTRADICTION_COUNT; index++) {
+            settleOffer();
+            sendFromBob("evasion");
+        }
+        assertThat(findSeal()).isNull();
+    }
+
+    private void evadeUntilSealed() {
+        evadeUntilLastOffer();
+        settleOffer();
         assertThat(findSeal()).isNotNull();
+    }
+
+    private void assertTextsAfterEvasion(String... texts) {
+        List<String> expectedTexts = new ArrayList<>(List.of("concurrent"));
+        expectedTexts.addAll(Collections.nCopies(CONTRADICTION_COUNT, "evasion"));
+        expectedTexts.addAll(List.of(texts));
+        assertThat(alice.readTexts(room)).isEqualTo(expectedTexts);
     }
 
     private @Nullable StateEvent findSeal() {
         return west.getRoom(room).getCurrentState().get(EventTypes.SEAL, "user:" + bob.id());
     }
 
-    private void endOffer(boolean confirmed) {
-        assertThat(west.offers.getLast().complete(confirmed)).isTrue();
+    /** Answers that East holds the same events as West. */
+    private void settleOffer() {
+        FakeOriginProbe probe = west.probes.getLast();
+        assertThat(probe.isOffering).isTrue();
+        probe.holdings =
+                new OriginProbe.Holdings(connectionId, west.getRoom(room).getTipIds(), 0);
         west.advanceSeconds(1);
     }
 

@@ -27,6 +27,7 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.FakeOriginProbe;
 import org.dunmore.weft.server.client.FinishedRecovery;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
@@ -43,7 +44,7 @@ final class TestServer implements TimeSource, CommitGate {
     RoomGateway.CatchUpState catchUpState = RoomGateway.CatchUpState.NONE;
     String acceptEncoding = "gzip, zstd";
     long wallMillis = 1_800_000_000_000L;
-    final List<CompletableFuture<Boolean>> offers = new ArrayList<>();
+    final List<FakeOriginProbe> probes = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
     Runnable beforeNextTasks = () -> {};
     KeyValueStore store;
@@ -205,9 +206,9 @@ final class TestServer implements TimeSource, CommitGate {
                     case "getInvites" -> remoteInvites;
                     case "getRecovery" -> new FinishedRecovery();
                     case "prepareSend" -> awaitDurable();
-                    case "offerEvent" -> {
-                        offers.add(new CompletableFuture<>());
-                        yield offers.getLast();
+                    case "createProbe" -> {
+                        probes.add(new FakeOriginProbe());
+                        yield probes.getLast();
                     }
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

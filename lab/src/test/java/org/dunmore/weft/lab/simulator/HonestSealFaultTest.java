@@ -1,0 +1,200 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.RoomView;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Server 0 removes or mutes the user of the honest server 1 across a split, and faults delay the heal for minutes or hours.
+ * The {@link PromiseChecker} fails a test at any automatic seal.
+ */
+class HonestSealFaultTest {
+    private static final long MAX_HEAL_MILLIS = 4 * 3_600_000;
+
+    private final List<EventId> confirmedIds = new ArrayList<>();
+    private Simulation simulation = new Simulation(1, 3);
+    private Fixture fixture;
+
+    @Test
+    void backlogThatTakesOverAnHourVoidsNothing() {
+        startServers(16_000);
+        fixture.splitNetwork(1);
+        sendBacklog(1, 4000, 4000);
+        fixture.setMembership(0, 1, "leave");
+
+        assertThat(healNetwork()).isGreaterThan(3_600_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void pauseDuringABacklogVoidsNothing(int serverIndex) {
+        startBacklog();
+        ServerProcess process = fixture.getServer(serverIndex).getProcess();
+        process.setPaused(true);
+        simulation.runFor(65_000);
+        process.setPaused(false);
+
+        healNetwork();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lowDiskDuringABacklogVoidsNothing(int serverIndex) {
+        startBacklog();
+        ServerProcess process = fixture.getServer(serverIndex).getProcess();
+        process.setStorageAvailable(false);
+        simulation.runFor(1_800_000);
+        process.setStorageAvailable(true);
+
+        healNetwork();
+    }
+
+    @Test
+    void repeatedRestoresToBeforeAKickVoidNothing() {
+        startServers(256_000);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.splitNetwork(1);
+        fixture.setMembership(0, 1, "leave");
+        for (int round = 0; round < 8; round++) {
+            fixture.splitNetwork(1);
+            fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+            sendBacklog(1, 5, 100);
+            healNetwork();
+        }
+    }
+
+    /** Server 1 confirms the change before the events that it has lost arrive from server 2. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 4000})
+    void lostBacklogFromAThirdServerVoidsNothing(int textLength) {
+        simulation.getNetwork().addLink(simulation.selectServers(2), simulation.selectServers(0, 1), 32_000, 400, 0);
+        fixture = Fixture.createFixture(simulation, 3);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.splitNetwork(0);
+        changeRights("mute");
+        sendBacklog(1, 4000 * 1000 / (textLength + 300), textLength);
+        awaitConfirmedEvents(2);
+        fixture.splitNetwork(2);
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        fixture.getNetwork().healNetwork(simulation.selectServers(0), simulation.selectServers(1));
+        simulation.runFor(60_000);
+
+        healNetwork();
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("weft.seal.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void randomFaultsVoidNothing(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        simulation = new Simulation(seed, 3);
+        startServers(16_000L << random.nextInt(5));
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.splitNetwork(1);
+        sendBacklog(1, random.nextInt(1, 1500), random.nextInt(10, 3000));
+        sendBacklog(2, random.nextInt(1, 1500), random.nextInt(10, 3000));
+        changeRights(List.of("leave", "ban", "mute").get(random.nextInt(3)));
+        simulation.repeatAction(random.nextInt(1000, 10_000), this::sendChatMessage);
+        fixture.getNetwork().healNetwork();
+        for (int faultCount = 0; faultCount < 8; faultCount++) {
+            simulation.runFor(random.nextInt(120_000));
+            ServerProcess process = fixture.getServer(random.nextInt(3)).getProcess();
+            int durationMillis = random.nextInt(900_000) >> random.nextInt(5);
+            switch (random.nextInt(4)) {
+                case 0 -> process.setPaused(true);
+                case 1 -> process.setStorageAvailable(false);
+                case 2 -> fixture.splitNetwork(process.getServer().getIndex());
+                default -> {
+                    fixture.splitNetwork(1);
+                    fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+                    confirmedIds.removeIf(id -> !fixture.hasEvent(0, id));
+                }
+            }
+            simulation.runFor(durationMillis);
+            if (!process.isStopped()) {
+                process.setPaused(false);
+                process.setStorageAvailable(true);
+            }
+            fixture.getNetwork().healNetwork();
+        }
+
+        healNetwork();
+    }
+
+    private void startServers(long bitsPerSecond) {
+        simulation.getServers().forEach(server -> server.setSite(server.getIndex() == 1 ? "south" : "north"));
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0, 2), simulation.selectServers(1), bitsPerSecond, 400, 0);
+        fixture = Fixture.createFixture(simulation, 3);
+    }
+
+    /** Returns 4 s after the first pack of a backlog that needs about two minutes has arrived. */
+    private void startBacklog() {
+        startServers(256_000);
+        fixture.splitNetwork(1);
+        sendBacklog(1, 2000, 3000);
+        sendBacklog(2, 500, 4000);
+        fixture.setMembership(0, 1, "leave");
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(0, confirmedIds.getFirst());
+        simulation.runFor(4000);
+    }
+
+    private void changeRights(String change) {
+        simulation.awaitResult(
+                change.equals("mute")
+                        ? fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), -1))
+                        : fixture.getUser(0).setMembership(fixture.roomId(), fixture.getUser(1), change));
+    }
+
+    private void sendBacklog(int serverIndex, int count, int textLength) {
+        for (int sentCount = 0; sentCount < count; sentCount += 50) {
+            confirmedIds.add(simulation.awaitResult(fixture.getUser(serverIndex)
+                    .sendMessages(fixture.roomId(), Math.min(50, count - sentCount), textLength)));
+        }
+    }
+
+    /** Server 1 refuses the message once it holds the change. */
+    private void sendChatMessage() {
+        var _ = fixture.getUser(1).sendMessage(fixture.roomId()).thenAccept(confirmedIds::add);
+    }
+
+    private long awaitConfirmedEvents(int serverIndex) {
+        return simulation.runUntil(
+                () -> fixture.hasEvent(serverIndex, confirmedIds.getLast())
+                        && confirmedIds.stream().allMatch(id -> fixture.hasEvent(serverIndex, id)),
+                MAX_HEAL_MILLIS,
+                () -> "server " + serverIndex + " lacks confirmed events");
+    }
+
+    /** Requires that server 0 gets and shows every confirmed event, and returns how long their arrival took. */
+    private long healNetwork() {
+        fixture.getNetwork().healNetwork();
+        long healMillis = awaitConfirmedEvents(0);
+        simulation.runFor(120_000);
+        awaitConfirmedEvents(0);
+        Room room = fixture.getRoom(0);
+        RoomView view = fixture.getServer(0).getProcess().getView(room);
+        assertThat(confirmedIds).isNotEmpty().allMatch(id -> view.isShownInFull(room.findPosition(id)));
+        assertThat(room.getCurrentState()
+                        .get(EventTypes.SEAL, "user:" + fixture.getUser(1).id()))
+                .isNull();
+        return healMillis;
+    }
+}
