@@ -14,6 +14,7 @@ public enum Table {
     ARCHIVED_TAGS(0x04),
     RECOVERED_TAGS(0x05),
     VALUE_FILES(0x0D),
+    STORE_REPAIRED(0x0C),
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),
@@ -36,6 +37,7 @@ public enum Table {
     // State: 0x20-0x2F
     STATE_EVENTS(0x20),
     STATE_DELTAS(0x21),
+    LEVEL_TABLES(0x22),
 
     // View: 0x30-0x3F
     REDACTIONS(0x30),
