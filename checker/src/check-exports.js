@@ -2,6 +2,7 @@
 import { existsSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { CertificateStore } from "./certificates.js";
+import { checkErasureCauses } from "./check-erasure-causes.js";
 import { getExportedEvent } from "./decode-export.js";
 import { findErasures, isValidProof } from "./erasure.js";
 import { formatId } from "./identifiers.js";
@@ -185,6 +186,7 @@ export async function checkExports(run, pool, report) {
     readers.forEach((reader, index) => reader.checkErasures(replicas[room.index][index]));
     if (readers.length === 0) continue;
     checkForks(room, run, report);
+    checkErasureCauses(room, possible, run, report);
     report.addCount("rooms");
     report.addCount("exports", readers.length);
     report.addCount("events", room.events.length);

@@ -4,6 +4,7 @@ import { appendToList } from "./collections.js";
 import { computeErasureNoticeId } from "./decode-renderings.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
+import { hasRedactLevel, Revocations } from "./revocations.js";
 import { includesEvent } from "./state-graph.js";
 
 /** @typedef {import("./room.js").Room} Room */
@@ -22,12 +23,6 @@ export function findIgnoredEvent(room, seal) {
   const [stateEvent] = ignored.frontierAfter.events;
   const { frontierAfter } = /** @type {RoomEvent} */ (room.eventsById.get(seal.id));
   return includesEvent(frontierAfter, stateEvent) ? stateEvent : undefined;
-}
-
-/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
-function hasRedactLevel(room, levelsEvent, userId) {
-  const levels = levelsEvent?.content;
-  return (room.stateGraph.rules?.getUserLevel(levels, userId) ?? 0) >= (levels?.redact ?? 50);
 }
 
 /** @param {RoomEvent} first @param {RoomEvent} second */
@@ -65,6 +60,7 @@ export class PossibleModeration {
       for (const key of listSealKeys(event.sender)) this.eventsBySealKey.get(key)?.push(event);
       if (event.type === REDACTION && event.stateKey === null) this.#addRedaction(event);
     }
+    this.revocations = new Revocations(room, [...this.redactions.keys()]);
     this.sealedEvents = room.findOutsidePasts(seals, (seal) => {
       const ignored = findIgnoredEvent(room, seal);
       const events = this.eventsBySealKey.get(seal.stateKey) ?? [];
@@ -74,7 +70,7 @@ export class PossibleModeration {
     for (const [seal, events] of this.sealedEvents) for (const event of events) this.#addRemoval(event, seal);
   }
 
-  /** Conditions 1 and 3.1. @param {RoomEvent} redaction */
+  /** Conditions 1 and 4.1. @param {RoomEvent} redaction */
   #addRedaction(redaction) {
     const { room, sender, frontierAfter } = redaction;
     const target = room.eventsById.get(parseEventId(getContent(redaction).redacts));
@@ -97,24 +93,67 @@ export class PossibleModeration {
   }
 }
 
-/**
- * Conditions 3.2 and 3.3: the departure and the demotion in whose past the user's redactions must be.
- * @param {import("./replica.js").Replica} replica @param {string} userId
- * @returns {(StateEvent | undefined)[]} An entry is undefined if it is required but does not exist.
- */
-function listPowerRemovals({ room, frontier }, userId) {
-  const removals = [];
-  let member = room.stateGraph.getStateEvent(frontier, MEMBER, userId);
-  if (member?.content.membership !== "join") {
-    while (member && member.replaced?.content.membership !== "join") member = member.replaced;
-    removals.push(member);
+/** Conditions 3 and 4 for the redactions of other users' events, in one replica's current state. */
+class RedactionRule {
+  /** By type and state key, newest first. @type {Map<string, StateEvent[]>} */
+  #lineages = new Map();
+
+  /** @param {import("./replica.js").Replica} replica @param {PossibleModeration} possible */
+  constructor(replica, possible) {
+    this.replica = replica;
+    this.possible = possible;
   }
-  let levels = room.stateGraph.getStateEvent(frontier, POWER_LEVELS, "");
-  if (!hasRedactLevel(room, levels, userId)) {
-    while (levels && !hasRedactLevel(room, levels.replaced, userId)) levels = levels.replaced;
-    removals.push(levels);
+
+  /** @param {RoomEvent} redaction @param {RoomEvent} target */
+  isSatisfied(redaction, target) {
+    return (
+      !this.possible.revocations.listForRedaction(redaction).some((event) => this.#isEffective(event)) &&
+      !listSealKeys(redaction.sender).some((stateKey) => this.#wasVoid(redaction, stateKey)) &&
+      (haveSameServer(redaction, target) || this.#keptPower(redaction))
+    );
   }
-  return removals;
+
+  /** @param {string} type @param {string} stateKey */
+  #getLineage(type, stateKey) {
+    let lineage = this.#lineages.get(`${type} ${stateKey}`);
+    if (!lineage) {
+      this.#lineages.set(`${type} ${stateKey}`, (lineage = []));
+      const { room, frontier } = this.replica;
+      for (let event = room.stateGraph.getStateEvent(frontier, type, stateKey); event; event = event.replaced) {
+        lineage.push(event);
+      }
+    }
+    return lineage;
+  }
+
+  /** @param {StateEvent} revocation */
+  #isEffective(revocation) {
+    const isInLineage = (/** @type {StateEvent} */ event) =>
+      this.#getLineage(event.type, event.stateKey).includes(event);
+    return (
+      includesEvent(this.replica.frontier, revocation) &&
+      (isInLineage(revocation) || !this.possible.revocations.listForStateEvent(revocation).some(isInLineage))
+    );
+  }
+
+  /** @param {RoomEvent} redaction @param {string} stateKey */
+  #wasVoid(redaction, stateKey) {
+    for (const seal of this.#getLineage(SEAL, stateKey)) {
+      if (this.possible.sealedEvents.get(seal)?.includes(redaction)) return true;
+      if (includesEvent(redaction.frontierAfter, seal)) break;
+    }
+    return false;
+  }
+
+  /** @param {RoomEvent} redaction */
+  #keptPower(redaction) {
+    const { room, sender } = redaction;
+    const lacksRedaction = (/** @type {StateEvent} */ event) => !this.possible.revocations.isInPast(redaction, event);
+    return (
+      this.#getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" &&
+      hasRedactLevel(room, this.#getLineage(POWER_LEVELS, "").find(lacksRedaction), sender)
+    );
+  }
 }
 
 /** The effect of moderation in one replica's current state. */
@@ -149,21 +188,11 @@ export class CurrentModeration {
   #findEffectiveRedactions(replica, possible) {
     /** @type {Set<RoomEvent>} */
     const effective = new Set();
-    /** @type {Map<StateEvent, RoomEvent[]>} */
-    const redactionsByRemoval = new Map();
+    const rule = new RedactionRule(replica, possible);
     for (const [redaction, target] of possible.redactions) {
       if (!replica.held[redaction.index] || !replica.held[target.index] || this.voidEvents.has(redaction)) continue;
-      effective.add(redaction);
-      for (const removal of haveSameServer(redaction, target) ? [] : listPowerRemovals(replica, redaction.sender)) {
-        if (!removal) effective.delete(redaction);
-        else appendToList(redactionsByRemoval, removal, redaction);
-      }
+      if (redaction.sender === target.sender || rule.isSatisfied(redaction, target)) effective.add(redaction);
     }
-    const late = replica.room.findOutsidePasts(
-      [...redactionsByRemoval.keys()],
-      (key) => redactionsByRemoval.get(key) ?? [],
-    );
-    for (const redaction of [...late.values()].flat()) effective.delete(redaction);
     return effective;
   }
 

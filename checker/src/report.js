@@ -11,6 +11,7 @@ const PROMISES = Object.freeze({
   signature: "P5",
   signature_coverage: "P5",
   erasure: "P5",
+  erasure_cause: "P1",
   verdict: "P2",
   honest_fork: "P1",
   message_lost: "P1",

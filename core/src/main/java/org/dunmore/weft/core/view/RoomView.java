@@ -147,7 +147,8 @@ public final class RoomView {
 
     /** Returns whether every result that was computed with {@code dependencies} would be the same now. */
     public boolean isUnchanged(ViewDependencies dependencies) {
-        if (dependencies.roomLength == room.getLength()) {
+        // An erasure changes ruleVersion without an append.
+        if (dependencies.roomLength == room.getLength() && dependencies.ruleVersion == ruleVersion) {
             return true;
         }
         updateState();

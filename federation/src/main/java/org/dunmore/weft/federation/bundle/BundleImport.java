@@ -57,10 +57,13 @@ public final class BundleImport {
     /** A room in which this server lacks events that the writer holds, or may lack some. */
     public record IncompleteRoom(String roomId, String reason) {}
 
+    private record RoomVersion(Room room, int frontier) {}
+
     private final Bundles bundles;
     private final RecordReader reader;
     private final Set<RoomId> unreadRoomIds = new LinkedHashSet<>();
     private final List<IncompleteRoom> incompleteRooms = new ArrayList<>();
+    private final Map<RoomVersion, Boolean> powerEventCoverage = new HashMap<>();
     private @Nullable String writerName;
     private Message.@Nullable Heads currentRoom;
     private @Nullable OfflinePackImport currentPack;
@@ -201,9 +204,11 @@ public final class BundleImport {
                     inviteCount++;
                 }
             }
-            case ErasureRequest request ->
+            case ErasureRequest request -> {
+                finishRoom();
                 bundles.erasureReceipts.storeReceipt(
-                        writer, bundles.eraser.get().answerRequest(writer, request));
+                        writer, bundles.eraser.get().answerRequest(writer, request, this::holdsPowerEvents));
+            }
             case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
             case Message.Heads heads -> {
                 finishRoom();
@@ -214,6 +219,12 @@ public final class BundleImport {
             }
             default -> {}
         }
+    }
+
+    private boolean holdsPowerEvents(Room room) {
+        return powerEventCoverage.computeIfAbsent(
+                new RoomVersion(room, room.getCurrentFrontier()),
+                _ -> bundles.holdings.holdsPowerEvents(room, requireNonNull(writerName)));
     }
 
     private void startPack(String writer, byte[] bytes) {

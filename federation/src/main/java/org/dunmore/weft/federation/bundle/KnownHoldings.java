@@ -10,6 +10,8 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
@@ -55,16 +57,27 @@ final class KnownHoldings {
         return found[0];
     }
 
+    /** Returns whether every power event of {@code room} is in the past of the stored heads of {@code serverName}. */
+    boolean holdsPowerEvents(Room room, String serverName) {
+        StateGraph graph = room.getStateGraph();
+        int[] frontiers = decodeHeads(readValue(room, serverName)).stream()
+                .mapToInt(head -> room.findPosition(head.id()))
+                .filter(position -> position >= 0)
+                .map(position -> room.getEvent(position).getFrontierAfter())
+                .distinct()
+                .toArray();
+        return IntStream.range(0, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .filter(StateEvent::isPowerEvent)
+                .allMatch(event -> IntStream.of(frontiers).anyMatch(frontier -> graph.includesEvent(frontier, event)));
+    }
+
     /** Opens an export that omits the stored heads, and the past of the server's later events and announced tips. */
     @Nullable
     OfflinePackExport openExport(RoomReplica replica, String serverName) {
         Room room = replica.getRoom();
-        byte[] value =
-                store.get(createPrefix(room.getId()).writeString(serverName).toByteArray());
+        byte[] value = readValue(room, serverName);
         int lengthAtImport = value == null ? 0 : ByteReader.getInt(value, 0);
-        List<Head> heads = value == null
-                ? List.of()
-                : ((Heads) MessageCodec.decode(Arrays.copyOfRange(value, Integer.BYTES, value.length))).heads();
         IntStream authoredPositions = room.getChains().getOrigins().stream()
                 .filter(origin -> origin.getCertificate().name().equals(serverName))
                 .mapToInt(origin -> origin.getLatestBranch().getHeadPosition())
@@ -75,8 +88,18 @@ final class KnownHoldings {
         return OfflinePackExport.openExport(
                 replica,
                 serverName,
-                heads,
+                decodeHeads(value),
                 IntStream.concat(authoredPositions, tipPositions).toArray());
+    }
+
+    private byte @Nullable [] readValue(Room room, String serverName) {
+        return store.get(createPrefix(room.getId()).writeString(serverName).toByteArray());
+    }
+
+    private static List<Head> decodeHeads(byte @Nullable [] value) {
+        return value == null
+                ? List.of()
+                : ((Heads) MessageCodec.decode(Arrays.copyOfRange(value, Integer.BYTES, value.length))).heads();
     }
 
     private static ByteWriter createPrefix(RoomId roomId) {

@@ -1,15 +1,17 @@
 package org.dunmore.weft.federation.erasure;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
@@ -36,11 +38,13 @@ public final class Eraser {
     private static final int REPUBLICATION_DELAY_MILLIS = 20_000;
 
     private final NodeContext context;
+    private final RoomGateway gateway;
     private final Function<Room, RoomView> views;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
     private final ProofRequests requests;
+    private final ProofSigner signer;
 
     /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
     private final Set<EventId> requestedIds = new HashSet<>();
@@ -52,6 +56,7 @@ public final class Eraser {
             Function<Room, RoomView> views,
             BooleanSupplier storageAvailable) {
         this.context = context;
+        this.gateway = gateway;
         this.views = views;
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
@@ -61,7 +66,8 @@ public final class Eraser {
                 Table.UNCONFIRMED_REDACTIONS,
                 CONFIRMATION_DELAY_MILLIS,
                 this::evaluateRedaction);
-        requests = new ProofRequests(context, outbox, new AnswerListener());
+        TopLevelServers topLevelServers = new TopLevelServers();
+        requests = new ProofRequests(context, outbox, topLevelServers, new AnswerListener());
         republisher = new ProofPublisher(
                 context,
                 gateway,
@@ -71,6 +77,7 @@ public final class Eraser {
                         + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS),
                 (_, erased) -> new ProofPublisher.Request(
                         erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null));
+        signer = new ProofSigner(context, gateway, outbox, views, topLevelServers, republisher);
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
@@ -83,9 +90,19 @@ public final class Eraser {
         return jobs.isIdle() && !confirmer.isWaiting();
     }
 
-    /** Erases the event of {@code request} if the server {@code requesterName} may ask for that. */
+    /** Erases the event of {@code request} if the peer may ask for that. */
     public ErasureReceipt answerRequest(String requesterName, ErasureRequest request) {
-        return requests.answerRequest(requesterName, request);
+        return signer.answerRequest(requesterName, request);
+    }
+
+    /**
+     * Answers a request that came without a connection.
+     *
+     * @param holdsPowerEvents tests whether the server {@code requesterName} holds all stored power events of a room
+     */
+    public ErasureReceipt answerRequest(
+            String requesterName, ErasureRequest request, Predicate<Room> holdsPowerEvents) {
+        return signer.answerRequest(requesterName, request, holdsPowerEvents);
     }
 
     /** Returns the requests that {@code originName} has not answered. After a start, all are known once {@link #isIdle}. */
@@ -123,37 +140,60 @@ public final class Eraser {
                 || target.getErasureProof() != null) {
             return null;
         }
-        boolean ownTarget = ErasureProof.maySign(
-                context.identity().certificate(), room.getOrigin(target).getCertificate());
+        boolean ownTarget = signer.maySign(room, target);
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         if (!ownTarget && levels.exceedsServer(levels.getRedactLevel(), context.getServerName())) {
             return null;
         }
-        boolean local = ownTarget && Identifiers.isUserOfServer(redaction.getSender(), context.getServerName());
-        return switch (redactions.computeEffect(redaction, target)) {
-            case APPLIED ->
-                new ProofPublisher.Request(
-                        target,
-                        local ? Timing.NOW : Timing.AFTER_DELAY,
-                        ownTarget ? null : () -> requests.requestProof(room, redaction.getPosition(), target));
-            case SUPPRESSED -> {
-                requests.cancelRequest(room, redaction.getPosition(), target);
-                yield new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
-            }
-            case INVALID -> null;
-        };
+        Redactions.Effect effect = redactions.computeEffect(redaction, target);
+        if (effect == Redactions.Effect.INVALID || redactions.isContested(redaction, target)) {
+            requests.cancelRequest(room, redaction.getPosition(), target);
+            return null;
+        }
+        if (effect == Redactions.Effect.SUPPRESSED) {
+            requests.cancelRequest(room, redaction.getPosition(), target);
+            return new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
+        }
+        if (!ownTarget) {
+            return new ProofPublisher.Request(
+                    target, Timing.AFTER_DELAY, () -> requests.requestProof(room, redaction, target));
+        }
+        return new ProofPublisher.Request(
+                target,
+                Redactions.isByAuthor(redaction, target) ? Timing.NOW : Timing.AFTER_DELAY,
+                context.rooms().canMerge(room) ? null : () -> eraseWithoutEvent(room, redaction, target));
+    }
+
+    /** A new key without a joined user cannot write an erasure event. Its proof leaves in the answer to a request. */
+    private void eraseWithoutEvent(Room room, StoredEvent redaction, StoredEvent target) {
+        signer.eraseOwnEvent(room, target);
+        confirmer.removeEntry(room, redaction.getPosition());
     }
 
     private final class AnswerListener implements ProofRequests.Listener {
         @Override
-        public void onProof(Room room, StoredEvent target, ErasureProof proof, boolean received) {
+        public boolean isRequestDue(Room room, int redactionPosition) {
+            Redactions redactions = views.apply(room).getRedactions();
+            StoredEvent redaction = room.getEvent(redactionPosition);
+            StoredEvent target = requireNonNull(redactions.findTarget(redaction));
+            return redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED
+                    && !redactions.isContested(redaction, target)
+                    && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
+                            || gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE);
+        }
+
+        @Override
+        public void onProof(Room room, StoredEvent target, ErasureProof proof) {
             if (target.getErasureProof() == null) {
                 room.eraseContent(target.getPosition(), proof);
                 republisher.addEntry(room, target.getPosition());
-                if (received) {
-                    requestedIds.add(target.getId());
-                }
+                requestedIds.add(target.getId());
             }
+        }
+
+        @Override
+        public void onPostponed(Room room, int redactionPosition) {
+            confirmer.restartDelay(room, redactionPosition);
         }
 
         @Override

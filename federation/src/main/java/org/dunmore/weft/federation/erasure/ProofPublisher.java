@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.erasure;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,13 @@ final class ProofPublisher {
     /** How long a peer's mere claim of a backlog can postpone a proof. */
     private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
 
+    /** The stored value of an entry whose last evaluation gave {@link Timing#AFTER_STATE_CHANGE}. Others have none. */
+    private static final byte[] SUSPENDED_VALUE = {1};
+
     /** When a proof may be published. */
     enum Timing {
         NOW,
-        /** After the publisher's delay, once the room has caught up, if the policy still asks for it then. */
+        /** After the publisher's delay, once the room has recovered and caught up, if the policy still asks for it then. */
         AFTER_DELAY,
         /** Not in the room's current state. */
         AFTER_STATE_CHANGE
@@ -41,10 +45,10 @@ final class ProofPublisher {
     /**
      * Asks for the stored proof of {@code target}, or for this server's signature if it has none.
      *
-     * @param remoteRequest if not null, it runs instead, and the entry stays queued
+     * @param action if not null, it runs instead, and the entry stays queued
      */
     record Request(
-            StoredEvent target, Timing timing, @Nullable Runnable remoteRequest) {}
+            StoredEvent target, Timing timing, @Nullable Runnable action) {}
 
     /** Decides what an entry of the queue needs. */
     interface Policy {
@@ -89,6 +93,14 @@ final class ProofPublisher {
 
     void removeEntry(Room room, int position) {
         context.store().delete(createKey(room, position));
+    }
+
+    /** Makes the entry at {@code position} wait for a whole delay again. */
+    void restartDelay(Room room, int position) {
+        OriginQueue queue = queues.get(room.getOrigin(room.getEvent(position)));
+        if (queue != null) {
+            queue.restartDelay(position);
+        }
     }
 
     void reevaluateEntries() {
@@ -178,12 +190,15 @@ final class ProofPublisher {
                 Request request = policy.evaluateEntry(room, room.getEvent(position));
                 if (request == null) {
                     removeEntry(room, position);
+                } else if (request.timing == Timing.AFTER_STATE_CHANGE) {
+                    setSuspended(key, true);
+                } else if (setSuspended(key, false) && request.timing == Timing.AFTER_DELAY) {
+                    restartDelay(position);
                 } else if (request.timing == Timing.AFTER_DELAY && position >= dueLength) {
                     startDelay();
-                } else if (request.remoteRequest != null) {
-                    request.remoteRequest.run();
-                } else if (request.timing != Timing.AFTER_STATE_CHANGE
-                        && context.rooms().canMerge(room)) {
+                } else if (request.action != null) {
+                    request.action.run();
+                } else if (context.rooms().canMerge(room)) {
                     proofs.put(request.target.getId(), obtainProof(request.target));
                     removeEntry(room, position);
                 }
@@ -217,6 +232,21 @@ final class ProofPublisher {
             return sendPermit == null;
         }
 
+        /** Returns whether that changed the entry {@code key}. */
+        private boolean setSuspended(byte[] key, boolean suspended) {
+            boolean changed = Arrays.equals(context.store().get(key), SUSPENDED_VALUE) != suspended;
+            if (changed) {
+                context.store().put(key, suspended ? SUSPENDED_VALUE : new byte[0]);
+            }
+            return changed;
+        }
+
+        void restartDelay(int position) {
+            dueLength = Math.min(dueLength, position);
+            delayEndMillis = Scheduler.NEVER;
+            startDelay();
+        }
+
         private void startDelay() {
             if (delayEndMillis == Scheduler.NEVER) {
                 delayEndMillis = context.scheduler().getNow() + delayMillis;
@@ -227,6 +257,7 @@ final class ProofPublisher {
         private boolean hasDelayEnded() {
             long overdueMillis = context.scheduler().getNow() - delayEndMillis;
             return overdueMillis >= 0
+                    && !gateway.getRecovery().isRecovering(room.getId())
                     && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
                             || (overdueMillis >= MAX_BACKLOG_WAIT_MILLIS
                                     && gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE));

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.dunmore.weft.core.auth.StateChange.Kind;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.gateway.Delivery;
@@ -18,21 +18,23 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Answer;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Obtains proofs from origins that have left a room, and so receive no redaction. Such an origin also learns of no
- * demotion, so it signs only for the {@link TopLevelServers}, whose users no member can demote.
- */
+/** Obtains proofs from origins that have left a room. Their {@link ProofSigner} answers. */
 final class ProofRequests {
     private static final int MAX_PENDING_REQUESTS_PER_ORIGIN = 1024;
 
     /** Receives the outcomes of requests. */
     interface Listener {
-        /** This server has signed {@code proof} as the origin, or has received and verified it. */
-        void onProof(Room room, StoredEvent target, ErasureProof proof, boolean received);
+        /** Returns whether the redaction at {@code redactionPosition} justifies a request at this moment. */
+        boolean isRequestDue(Room room, int redactionPosition);
+
+        /** This server has received and verified {@code proof}. */
+        void onProof(Room room, StoredEvent target, ErasureProof proof);
 
         void onRefused(Room room, int redactionPosition);
+
+        /** A request was canceled, because it was no longer due when it was to be sent. */
+        void onPostponed(Room room, int redactionPosition);
 
         /** One origin has answered all requests, so those that exceeded the limit can be repeated. */
         void onDrained();
@@ -41,26 +43,31 @@ final class ProofRequests {
     private final NodeContext context;
     private final Outbox outbox;
     private final Listener listener;
-    private final TopLevelServers topLevelServers = new TopLevelServers();
+    private final TopLevelServers topLevelServers;
     private final Map<String, Map<EventId, RequestDelivery>> deliveriesByOrigin = new HashMap<>();
 
-    ProofRequests(NodeContext context, Outbox outbox, Listener listener) {
+    ProofRequests(NodeContext context, Outbox outbox, TopLevelServers topLevelServers, Listener listener) {
         this.context = context;
         this.outbox = outbox;
+        this.topLevelServers = topLevelServers;
         this.listener = listener;
     }
 
-    /** Asks the origin of {@code target} for a proof, if it has left and this server is at the top level. */
-    void requestProof(Room room, int redactionPosition, StoredEvent target) {
+    /**
+     * Asks the origin of {@code target} for a proof, if it has left and this server is at the top level or wrote
+     * {@code redaction}. In the latter case the origin only returns a proof that it has signed by itself.
+     */
+    void requestProof(Room room, StoredEvent redaction, StoredEvent target) {
         ServerCertificate origin = room.getOrigin(target).getCertificate();
         if (room.getServers().isJoined(origin.name())
-                || !topLevelServers.includesServer(room, context.getServerName())) {
+                || !(topLevelServers.includesServer(room, context.getServerName())
+                        || Identifiers.isUserOfServer(redaction.getSender(), context.getServerName()))) {
             return;
         }
         Map<EventId, RequestDelivery> deliveries =
                 deliveriesByOrigin.computeIfAbsent(origin.name(), _ -> new HashMap<>());
         if (deliveries.size() < MAX_PENDING_REQUESTS_PER_ORIGIN && !deliveries.containsKey(target.getId())) {
-            RequestDelivery delivery = new RequestDelivery(room, origin, redactionPosition, target);
+            RequestDelivery delivery = new RequestDelivery(room, origin, redaction.getPosition(), target);
             deliveries.put(target.getId(), delivery);
             outbox.addDelivery(delivery, Delivery.Priority.NORMAL);
         }
@@ -71,13 +78,13 @@ final class ProofRequests {
         RequestDelivery delivery =
                 getDeliveries(room.getOrigin(target).getCertificate().name()).get(target.getId());
         if (delivery != null && delivery.redactionPosition == redactionPosition) {
-            outbox.cancelDelivery(delivery);
-            delivery.finishDelivery();
+            delivery.cancelDelivery();
         }
     }
 
     List<ErasureRequest> listRequests(String originName) {
         return getDeliveries(originName).values().stream()
+                .filter(RequestDelivery::isDue)
                 .map(RequestDelivery::createRequest)
                 .toList();
     }
@@ -89,32 +96,8 @@ final class ProofRequests {
         }
     }
 
-    ErasureReceipt answerRequest(String requesterName, ErasureRequest request) {
-        Room room = context.rooms().findRoom(request.roomId());
-        int position = room == null ? -1 : room.findPosition(request.eventId());
-        ErasureProof proof = room != null && position >= 0 && topLevelServers.includesServer(room, requesterName)
-                ? eraseOwnEvent(room, room.getEvent(position))
-                : null;
-        // Until this server has received its removal, its state may change.
-        boolean settled = proof != null
-                || (room != null && position >= 0 && !room.getServers().isJoined(context.getServerName()));
-        return new ErasureReceipt(request.roomId(), request.eventId(), settled, proof);
-    }
-
     private Map<EventId, RequestDelivery> getDeliveries(String originName) {
         return deliveriesByOrigin.getOrDefault(originName, Map.of());
-    }
-
-    private @Nullable ErasureProof eraseOwnEvent(Room room, StoredEvent target) {
-        ServerCertificate origin = room.getOrigin(target).getCertificate();
-        if (!ErasureProof.maySign(context.identity().certificate(), origin)
-                || !target.isErasable()
-                || !target.hasVerifiableRemnant()) {
-            return null;
-        }
-        ErasureProof proof = ErasureProof.signErasure(context.identity(), origin.key(), target.getId());
-        listener.onProof(room, target, proof, false);
-        return proof;
     }
 
     private final class RequestDelivery extends Delivery {
@@ -133,7 +116,21 @@ final class ProofRequests {
 
         @Override
         protected void sendMessage(Connection connection) {
-            connection.sendMessage(createRequest());
+            if (isDue()) {
+                connection.sendMessage(createRequest());
+            } else {
+                listener.onPostponed(room, redactionPosition);
+                cancelDelivery();
+            }
+        }
+
+        boolean isDue() {
+            return listener.isRequestDue(room, redactionPosition);
+        }
+
+        void cancelDelivery() {
+            outbox.cancelDelivery(this);
+            finishDelivery();
         }
 
         ErasureRequest createRequest() {
@@ -147,7 +144,7 @@ final class ProofRequests {
             }
             ErasureProof proof = receipt.proof();
             if (proof != null && proof.isValidFor(eventId, origin, context.trustRoot())) {
-                listener.onProof(room, room.getEvent(targetPosition), proof, true);
+                listener.onProof(room, room.getEvent(targetPosition), proof);
             } else {
                 listener.onRefused(room, redactionPosition);
             }

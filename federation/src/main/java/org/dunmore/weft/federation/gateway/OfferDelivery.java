@@ -9,11 +9,12 @@ import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Receipt;
 
 /** Asks a server to fetch an event, until it confirms that it has stored the event. */
-final class OfferDelivery extends Delivery {
+public final class OfferDelivery extends Delivery {
     private final RoomId roomId;
     private final Consumer<OfferDelivery> completionListener;
 
-    OfferDelivery(RoomId roomId, EventId eventId, String serverName, Consumer<OfferDelivery> completionListener) {
+    public OfferDelivery(
+            RoomId roomId, EventId eventId, String serverName, Consumer<OfferDelivery> completionListener) {
         super(Delivery.Kind.OFFER, serverName, eventId);
         this.roomId = roomId;
         this.completionListener = completionListener;

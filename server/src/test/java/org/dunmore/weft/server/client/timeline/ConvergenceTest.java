@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,7 +15,11 @@ import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.RoomState;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +39,9 @@ class ConvergenceTest {
     private final RoomId room = creator.createRoom(
             Stream.concat(observers.stream(), actors.stream()).toArray(TestUser[]::new));
     private final List<EventId> messageIds = new ArrayList<>();
+
+    /** The creator's bans, kicks and demotions, which nothing can cancel, with their targets. */
+    private final List<Map.Entry<EventId, String>> revocations = new ArrayList<>();
 
     static IntStream getSeeds() {
         return IntStream.range(0, SEED_COUNT);
@@ -100,11 +109,72 @@ class ConvergenceTest {
             observer.server().restartServer(observer.server().store);
             assertThat(observer.readHistory(room)).isEqualTo(history);
         }
+        assertNoRedactionIgnoresRevocation(listModeratorRedactions());
+        assertRestoredRightsApproveNothing();
+    }
+
+    /** Returns the redactions in effect whose target has another sender. */
+    private List<StoredEvent> listModeratorRedactions() {
+        Room stored = creator.server().getRoom(room);
+        Function<JsonNode, StoredEvent> findEvent =
+                id -> stored.getEvent(stored.findPosition(EventId.parse(id.stringValue())));
+        return observers.getFirst().readHistory(room).stream()
+                .filter(event -> event.has("redacts")
+                        && !findEvent
+                                .apply(event.get("redacts"))
+                                .getSender()
+                                .equals(event.get("sender").stringValue()))
+                .map(event -> findEvent.apply(event.get("event_id")))
+                .toList();
+    }
+
+    private void assertNoRedactionIgnoresRevocation(List<StoredEvent> redactions) {
+        Room stored = creator.server().getRoom(room);
+        revocations.forEach(entry -> {
+            StoredEvent revocation = stored.getEvent(stored.findPosition(entry.getKey()));
+            EventSet past = EventSet.computeCausalPast(stored, revocation.getPosition());
+            assertThat(redactions)
+                    .filteredOn(
+                            redaction -> redaction.getSender().equals(entry.getValue()) && !past.contains(redaction))
+                    .allMatch(redaction -> EventSet.computeCausalPast(stored, redaction.getPosition())
+                            .contains(revocation));
+        });
+    }
+
+    private void assertRestoredRightsApproveNothing() {
+        List<EventId> expectedIds =
+                listModeratorRedactions().stream().map(StoredEvent::getId).toList();
+        String users = actors.stream().map(actor -> "'" + actor.id() + "':100").collect(Collectors.joining(","));
+        creator.setState(room, EventTypes.POWER_LEVELS, "", "{'users':{" + users + "}}");
+        for (TestUser actor : actors) {
+            creator.setSeal(room, "user:" + actor.id(), false);
+            creator.setMembership(room, actor, "leave");
+        }
+        healServers();
+        actors.forEach(actor -> actor.joinRoom(room));
+        healServers();
+
+        assertThat(listModeratorRedactions()).map(StoredEvent::getId).isEqualTo(expectedIds);
+    }
+
+    private void recordRevocations(RoomState before) {
+        Room stored = creator.server().getRoom(room);
+        RoomState after = stored.getCurrentState();
+        for (TestUser actor : actors) {
+            if ((before.getMembership(actor.id()) == Membership.JOIN
+                            && after.getMembership(actor.id()) != Membership.JOIN)
+                    || (before.getPowerLevels().permitsRedaction(actor.id())
+                            && !after.getPowerLevels().permitsRedaction(actor.id()))) {
+                revocations.add(
+                        Map.entry(stored.getEvent(stored.getLength() - 1).getId(), actor.id()));
+            }
+        }
     }
 
     private void sendRandomEvent(Random random) {
         TestUser sender = random.nextInt(8) == 0 ? creator : selectRandom(actors, random);
         TestUser target = selectRandom(actors, random);
+        RoomState before = creator.server().getRoom(room).getCurrentState();
         try {
             switch (random.nextInt(16)) {
                 case 0 -> sender.setMembership(room, target, "ban");
@@ -116,6 +186,9 @@ class ConvergenceTest {
                 case 8, 9 ->
                     sender.redactEvent(room, messageIds.isEmpty() ? EventId.ZERO : selectRandom(messageIds, random));
                 default -> messageIds.add(sender.sendText(room, "text" + messageIds.size()));
+            }
+            if (sender.equals(creator)) {
+                recordRevocations(before);
             }
         } catch (UnauthorizedException e) {
             assertThat(e).hasMessageNotContaining("create");

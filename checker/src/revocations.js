@@ -1,0 +1,88 @@
+// Revocations and their order relative to redactions, as docs/history.md defines them.
+import { appendToList } from "./collections.js";
+import { MEMBER, POWER_LEVELS } from "./event-types.js";
+import { addBits, hasBit, uniteBits } from "./persistent-array.js";
+import { hasEmptyKey } from "./state.js";
+import { includesEvent } from "./state-graph.js";
+
+/** @typedef {import("./room.js").Room} Room */
+/** @typedef {import("./room.js").RoomEvent} RoomEvent */
+/** @typedef {import("./state.js").StateEvent} StateEvent */
+/** @typedef {import("./persistent-array.js").PersistentArray} PersistentArray */
+
+/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
+function getUserLevel(room, levelsEvent, userId) {
+  return room.stateGraph.rules?.getUserLevel(levelsEvent?.content, userId) ?? 0;
+}
+
+/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
+export function hasRedactLevel(room, levelsEvent, userId) {
+  return getUserLevel(room, levelsEvent, userId) >= (levelsEvent?.content.redact ?? 50);
+}
+
+/** @param {StateEvent} event */
+function isRemoval({ type, content, replaced }) {
+  const endsMembership = content.membership === "leave" && ["join", "invite"].includes(replaced?.content.membership);
+  return type === MEMBER && (content.membership === "ban" || endsMembership);
+}
+
+export class Revocations {
+  /** @type {Map<string, StateEvent[]>} */
+  #removalsByUser = new Map();
+  /** For each state event's ID, the ordinals of the redactions in its past. @type {Map<string, PersistentArray>} */
+  #pasts = new Map();
+  #levelsEvents;
+  #ordinals;
+
+  /** @param {Room} room @param {RoomEvent[]} redactions */
+  constructor(room, redactions) {
+    this.room = room;
+    const stateEvents = room.stateGraph.table.events.slice(1);
+    this.#levelsEvents = stateEvents.filter((event) => hasEmptyKey(event, POWER_LEVELS));
+    for (const event of stateEvents.filter(isRemoval)) appendToList(this.#removalsByUser, event.stateKey, event);
+    this.#ordinals = new Map(redactions.map((redaction, ordinal) => [redaction, ordinal]));
+    /** @type {PersistentArray[]} */
+    const pasts = [];
+    for (const event of redactions.length > 0 ? room.events : []) {
+      /** @type {PersistentArray} */
+      let past;
+      for (const index of room.getCitations(event.index)) past = uniteBits(past, pasts[index]);
+      const ordinal = this.#ordinals.get(event);
+      pasts.push(ordinal === undefined ? past : addBits(past, [ordinal]));
+      if (event.stateKey !== null) this.#pasts.set(event.id, past);
+    }
+  }
+
+  /** @param {RoomEvent} redaction @param {StateEvent} stateEvent */
+  isInPast(redaction, stateEvent) {
+    return hasBit(this.#pasts.get(stateEvent.id), /** @type {number} */ (this.#ordinals.get(redaction)));
+  }
+
+  /** The revocations of its sender that are concurrent with `redaction`. @param {RoomEvent} redaction */
+  listForRedaction(redaction) {
+    const { room, sender } = redaction;
+    return this.#listRevocations(
+      sender,
+      (levels) => hasRedactLevel(room, levels.replaced, sender) && !hasRedactLevel(room, levels, sender),
+    ).filter((event) => !includesEvent(redaction.frontierAfter, event) && !this.isInPast(redaction, event));
+  }
+
+  /** The revocations of its sender that are concurrent with `stateEvent`. @param {StateEvent} stateEvent */
+  listForStateEvent(stateEvent) {
+    const { sender } = stateEvent;
+    return this.#listRevocations(
+      sender,
+      (levels) => getUserLevel(this.room, levels, sender) < getUserLevel(this.room, levels.replaced, sender),
+    ).filter(
+      (event) =>
+        event !== stateEvent &&
+        !hasBit(event.ancestors, stateEvent.ordinal) &&
+        !hasBit(stateEvent.ancestors, event.ordinal),
+    );
+  }
+
+  /** @param {string} userId @param {(levels: StateEvent) => boolean} isDemotion */
+  #listRevocations(userId, isDemotion) {
+    return [...(this.#removalsByUser.get(userId) ?? []), ...this.#levelsEvents.filter(isDemotion)];
+  }
+}

@@ -1,0 +1,212 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An origin erases nothing for a redaction that is concurrent with a revocation which it holds. */
+class ContestedErasureTest {
+    private static final int CREATOR = 0;
+    private static final int MODERATOR = 1;
+    private static final int ADMINISTRATOR = 2;
+    private static final int AUTHOR = 3;
+    private static final int SERVER_COUNT = 4;
+    private static final int SETTLE_MILLIS = 10_000;
+
+    private final ErasureChecker checker = new ErasureChecker();
+    private Fixture fixture;
+    private EventId target;
+
+    static IntStream getSeeds() {
+        return IntStream.range(0, Integer.getInteger("weft.erasure.seeds", 30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originThatHoldsDemotionIgnoresQueuedRequest(boolean authorLeaves) {
+        createRoom(1);
+        fixture.splitNetwork(CREATOR, MODERATOR);
+        fixture.awaitEvent(AUTHOR, awaitResult(setLevels(ADMINISTRATOR, 0, 0)));
+        if (authorLeaves) {
+            fixture.setMembership(AUTHOR, AUTHOR, "leave");
+        }
+        fixture.setMembership(MODERATOR, AUTHOR, "ban");
+        awaitResult(redactEvent(MODERATOR, target));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+
+        healNetwork();
+
+        assertTargetIsKept(true);
+    }
+
+    /** The administrator's server is down, so only the origin can tell the requester of the demotion. */
+    @Test
+    void departedOriginPassesDemotionToRequester() {
+        createRoom(1);
+        fixture.splitNetwork(CREATOR, MODERATOR);
+        EventId demotion = awaitResult(setLevels(ADMINISTRATOR, 0, 0));
+        fixture.awaitEvent(AUTHOR, demotion);
+        fixture.getServer(ADMINISTRATOR).kill();
+        fixture.setMembership(AUTHOR, AUTHOR, "leave");
+        fixture.setMembership(MODERATOR, AUTHOR, "ban");
+        awaitResult(redactEvent(MODERATOR, target));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+
+        healNetwork();
+
+        assertThat(fixture.hasEvent(CREATOR, demotion)).isTrue();
+        assertThat(isErased(AUTHOR)).isFalse();
+    }
+
+    /** The creator's ban cancels the administrator's kick, so the redaction takes effect. A third side could restore the kick. */
+    @Test
+    void canceledKickHidesTextUntilNewRedactionErasesIt() {
+        createRoom(1);
+        fixture.splitNetwork(ADMINISTRATOR, AUTHOR);
+        fixture.awaitEvent(AUTHOR, fixture.setMembership(ADMINISTRATOR, MODERATOR, "leave"));
+        fixture.setMembership(CREATOR, ADMINISTRATOR, "ban");
+        awaitResult(redactEvent(MODERATOR, target));
+        healNetwork();
+        assertTargetIsKept(false);
+
+        awaitResult(redactEvent(MODERATOR, target));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(CREATOR)).isTrue();
+    }
+
+    @Test
+    void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan() {
+        createRoom(1);
+        List.of(CREATOR, ADMINISTRATOR, AUTHOR)
+                .forEach(index -> fixture.getServer(index).kill());
+        awaitResult(redactEvent(MODERATOR, target));
+        fixture.setMembership(MODERATOR, AUTHOR, "ban");
+        fixture.getServer(AUTHOR).replaceKey();
+        fixture.getServer(AUTHOR).start();
+
+        awaitErasure(AUTHOR);
+        awaitErasure(MODERATOR);
+    }
+
+    @Test
+    void departedOriginKeepsErasureThroughPowerLoss() {
+        createRoom(1);
+        fixture.awaitEvent(CREATOR, fixture.setMembership(AUTHOR, AUTHOR, "leave"));
+        awaitResult(redactEvent(CREATOR, target));
+        awaitErasure(CREATOR);
+
+        fixture.getServer(AUTHOR).cutPower();
+        fixture.getServer(AUTHOR).start();
+
+        assertThat(isErased(AUTHOR)).isTrue();
+    }
+
+    /** The simulation's {@link ErasureChecker} judges every erasure, and every redaction that is shown at the end. */
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void randomModerationInSplitsErasesOnlyForUncontestedRedactions(int seed) {
+        createRoom(seed);
+        Random random = new Random(seed);
+        List<EventId> messageIds = new ArrayList<>(List.of(target));
+        for (int round = 0; round < 6; round++) {
+            for (int index = 0; index < SERVER_COUNT; index++) {
+                var _ = fixture.getUser(index).joinRoom(fixture.roomId(), fixture.getServer(CREATOR));
+                var _ = fixture.getUser(index).sendMessage(fixture.roomId()).thenAccept(messageIds::add);
+            }
+            var _ = setLevels(CREATOR, 50, 0);
+            fixture.simulation().runFor(SETTLE_MILLIS);
+            fixture.splitNetwork(random.nextInt(SERVER_COUNT), random.nextInt(SERVER_COUNT));
+            for (int step = 0; step < 16; step++) {
+                var _ = startRandomAction(random, messageIds);
+                fixture.simulation().runFor(random.nextInt(1500));
+            }
+            fixture.getNetwork().healNetwork();
+            fixture.simulation().runFor(2 * SETTLE_MILLIS);
+        }
+        healNetwork();
+
+        for (SimulatedServer server : fixture.simulation().getServers()) {
+            checker.checkHiddenTexts(server, server.getRoom(fixture.roomId()));
+        }
+    }
+
+    private CompletableFuture<EventId> startRandomAction(Random random, List<EventId> messageIds) {
+        int senior = random.nextBoolean() ? CREATOR : ADMINISTRATOR;
+        return switch (random.nextInt(10)) {
+            case 0 -> setLevels(senior, 0, 0);
+            case 1 -> setLevels(senior, 50, random.nextInt(20));
+            case 2 -> fixture.getUser(senior).setMembership(fixture.roomId(), fixture.getUser(MODERATOR), "leave");
+            case 3 -> fixture.getUser(MODERATOR).setMembership(fixture.roomId(), fixture.getUser(AUTHOR), "leave");
+            case 4 -> fixture.getUser(AUTHOR).leaveRoom(fixture.roomId());
+            default -> redactEvent(MODERATOR, messageIds.get(random.nextInt(messageIds.size())));
+        };
+    }
+
+    private void createRoom(int seed) {
+        fixture = Fixture.createFixture(new Simulation(seed, SERVER_COUNT), SERVER_COUNT);
+        fixture.simulation().getServers().forEach(server -> checker.watchProcess(server.getProcess()));
+        awaitResult(setLevels(CREATOR, 50, 0));
+        target = fixture.sendMessage(AUTHOR);
+        fixture.awaitConvergence(IntStream.range(0, SERVER_COUNT).toArray());
+    }
+
+    private CompletableFuture<EventId> setLevels(int senderIndex, int moderatorLevel, int authorLevel) {
+        SimulatedUser sender = fixture.getUser(senderIndex);
+        String content = "{\"users\":{\"%s\":100,\"%s\":%d,\"%s\":%d}}"
+                .formatted(
+                        fixture.getUser(ADMINISTRATOR).id(),
+                        fixture.getUser(MODERATOR).id(),
+                        moderatorLevel,
+                        fixture.getUser(AUTHOR).id(),
+                        authorLevel);
+        return sender.sendEvents(fixture.roomId(), List.of(sender.createBody(EventTypes.POWER_LEVELS, "", content)));
+    }
+
+    private CompletableFuture<EventId> redactEvent(int senderIndex, EventId targetId) {
+        SimulatedUser sender = fixture.getUser(senderIndex);
+        return sender.sendEvents(
+                fixture.roomId(),
+                List.of(sender.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + targetId + "\"}")));
+    }
+
+    private EventId awaitResult(CompletableFuture<EventId> request) {
+        return fixture.simulation().awaitResult(request);
+    }
+
+    private void healNetwork() {
+        fixture.getNetwork().healNetwork();
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+    }
+
+    private boolean isErased(int index) {
+        Room room = fixture.getRoom(index);
+        return room.getEvent(room.findPosition(target)).getErasure() != null;
+    }
+
+    private void awaitErasure(int index) {
+        fixture.simulation()
+                .runUntil(
+                        () -> isErased(index),
+                        Simulation.CONVERGENCE_MILLIS,
+                        () -> "server " + index + " has the text");
+    }
+
+    private void assertTargetIsKept(boolean expectedShown) {
+        assertThat(IntStream.range(0, SERVER_COUNT)).noneMatch(this::isErased);
+        Room room = fixture.getRoom(CREATOR);
+        assertThat(fixture.getServer(CREATOR).getProcess().getView(room).isShownInFull(room.findPosition(target)))
+                .isEqualTo(expectedShown);
+    }
+}
