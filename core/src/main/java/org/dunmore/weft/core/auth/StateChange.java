@@ -40,7 +40,7 @@ public record StateChange(
         SERVER_SEAL,
         OTHER;
 
-        boolean hasPowerLevels() {
+        public boolean hasPowerLevels() {
             return this == CREATE || this == UNFEDERATED_CREATE || this == POWER_LEVELS;
         }
     }
@@ -63,26 +63,35 @@ public record StateChange(
         return membership == Membership.JOIN || membership == Membership.INVITE || membership == Membership.KNOCK;
     }
 
-    /** Writes this change. {@code levelsBefore} are the power levels of the state before the event. */
+    /** Writes this change, without the table of its power levels. */
     @SuppressWarnings("EnumOrdinal")
-    public void write(PowerLevels levelsBefore, ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeByte(kind.ordinal());
         writer.writeVarint(key.index()).writeVarint(sender.index()).writeVarint(target.index());
         writer.writeByte(membership.ordinal() << 4 | joinRule.ordinal());
         if (kind.hasPowerLevels()) {
-            powerLevels.writeDifference(levelsBefore, writer);
+            MessageRestrictions.writeEmptyLevelDifference(writer);
         }
     }
 
-    public static StateChange read(ByteReader reader, StateKeyTable keys, PowerLevels levelsBefore) {
+    /**
+     * Reads what {@link #write} wrote. The caller sets the table source of the power levels.
+     *
+     * @param levelsBefore the power levels of the state before the event
+     * @param restrictions receives the restrictions of a change of data format 5 or earlier
+     */
+    public static StateChange read(
+            ByteReader reader, StateKeyTable keys, PowerLevels levelsBefore, MessageRestrictions restrictions) {
         Kind kind = KINDS[reader.readByte()];
         StateKey key = keys.getKey(reader.readVarint());
         StateKey sender = keys.getKey(reader.readVarint());
         StateKey target = keys.getKey(reader.readVarint());
         int ordinals = reader.readByte();
-        PowerLevels levels = kind.hasPowerLevels()
-                ? levelsBefore.readSuccessor(reader, keys, kind == Kind.POWER_LEVELS)
-                : PowerLevels.NONE;
+        PowerLevels levels = PowerLevels.NONE;
+        if (kind.hasPowerLevels()) {
+            restrictions.readLevelDifference(reader, keys);
+            levels = new PowerLevels(kind == Kind.POWER_LEVELS ? levelsBefore : null, null);
+        }
         return new StateChange(
                 kind, key, sender, target, MEMBERSHIPS[ordinals >>> 4], JOIN_RULES[ordinals & 0xF], levels);
     }

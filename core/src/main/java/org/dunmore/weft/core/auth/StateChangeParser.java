@@ -3,8 +3,6 @@ package org.dunmore.weft.core.auth;
 import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.dunmore.weft.core.auth.StateChange.Kind;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -33,14 +31,6 @@ public final class StateChangeParser {
         JsonNode version = content.get("room_version");
         requireRule(version == null || getText(version).equals(ROOM_VERSION), "room_version is not \"12\"");
         StateKey sender = keys.internUser(body.sender(), "sender");
-        List<StateKey> creators = new ArrayList<>(List.of(sender));
-        JsonNode additionalCreators = content.get("additional_creators");
-        if (additionalCreators != null) {
-            requireRule(additionalCreators.isArray(), "additional_creators is not an array");
-            for (JsonNode creator : additionalCreators) {
-                creators.add(keys.internUser(getText(creator), "an element of additional_creators"));
-            }
-        }
         JsonNode federate = content.path("m.federate");
         return new StateChange(
                 federate.isBoolean() && !federate.booleanValue() ? Kind.UNFEDERATED_CREATE : Kind.CREATE,
@@ -49,7 +39,7 @@ public final class StateChangeParser {
                 sender,
                 Membership.NONE,
                 JoinRule.INVITE,
-                PowerLevels.createDefaults(keys, creators));
+                new PowerLevels(null, LevelTableParser.parseCreators(body.sender(), content)));
     }
 
     /**
@@ -95,7 +85,7 @@ public final class StateChangeParser {
                     "a seal's state_key must be 'user:' and a user ID, or 'server:' and a server name");
         } else if (type.equals(EventTypes.POWER_LEVELS) && stateKey.isEmpty()) {
             kind = Kind.POWER_LEVELS;
-            levels = levelsBefore.parseSuccessor(content);
+            levels = new PowerLevels(levelsBefore, LevelTableParser.parsePowerLevels(content, levelsBefore::isCreator));
         } else if (type.equals(EventTypes.JOIN_RULES) && stateKey.isEmpty()) {
             kind = Kind.JOIN_RULES;
             JsonNode rule = content.path("join_rule");
@@ -106,6 +96,13 @@ public final class StateChangeParser {
                     "a state_key that starts with '@' must equal the sender");
         }
         return new StateChange(kind, keys.internKey(type, stateKey), sender, target, membership, joinRule, levels);
+    }
+
+    /** Returns the table of an accepted create or power levels event. */
+    public static LevelTable parseLevelTable(EventBody body) {
+        return body.type().equals(EventTypes.CREATE)
+                ? LevelTableParser.parseCreators(body.sender(), parseContent(body))
+                : LevelTableParser.parsePowerLevels(parseContent(body), _ -> false);
     }
 
     private static Membership parseMembership(ObjectNode content) {

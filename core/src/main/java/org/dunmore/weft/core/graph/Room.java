@@ -45,7 +45,11 @@ public final class Room {
         this.store = store;
         this.id = id;
         this.number = number;
-        stateGraph = new StateGraph(store, number);
+        stateGraph = new StateGraph(
+                store,
+                number,
+                registry.caches.levelTables(),
+                position -> getEvent(position).getBody());
         log = new EventLog(store, number, registry.caches, stateGraph);
         chains = new Chains(store, number);
         byte[] structuredEnd = store.get(Table.STRUCTURED_ENDS.createKey(number));

@@ -1,7 +1,9 @@
 package org.dunmore.weft.core.graph;
 
+import org.dunmore.weft.core.auth.LevelTable;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.state.StateGraph;
 
 /**
  * The caches and buffers that all rooms share, which bound the heap that history takes.
@@ -19,6 +21,7 @@ record RoomCaches(
         SizedCache<byte[]> textPages,
         SizedCache<int[]> idTables,
         SizedCache<int[]> pasts,
+        SizedCache<LevelTable> levelTables,
         RowWriter rowWriter,
         ByteWriter blockBuffer) {
     private static final int ROW_BYTES = 2 << 20;
@@ -35,6 +38,7 @@ record RoomCaches(
                 new SizedCache<>(TEXT_PAGE_BYTES, page -> ENTRY_OVERHEAD_BYTES + page.length),
                 new SizedCache<>(ID_TABLE_BYTES, table -> Integer.BYTES * table.length),
                 new SizedCache<>(PAST_BYTES, sequences -> ENTRY_OVERHEAD_BYTES + Integer.BYTES * sequences.length),
+                StateGraph.createLevelCache(),
                 new RowWriter(),
                 new ByteWriter());
     }

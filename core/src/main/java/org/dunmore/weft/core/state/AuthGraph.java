@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.MessageRestrictions;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateKeyTable;
@@ -36,7 +37,7 @@ final class AuthGraph {
     /** Set in the stored timestamp of an event that is not a legacy event. */
     private static final long CAUSAL_FLAG = 1L << 62;
 
-    final StateKeyTable keys = new StateKeyTable();
+    final StateKeyTable keys;
 
     private final WorkCounter work;
     private final List<StateEvent> events = new ArrayList<>();
@@ -59,7 +60,8 @@ final class AuthGraph {
         int selectAuthEvent(int index, int keyIndex, int role);
     }
 
-    AuthGraph(WorkCounter work) {
+    AuthGraph(StateKeyTable keys, WorkCounter work) {
+        this.keys = keys;
         this.work = work;
     }
 
@@ -167,7 +169,6 @@ final class AuthGraph {
             int frontierBefore,
             @Nullable StateEvent replaced,
             int[] authIndexes) {
-        long senderLevel = getPowerLevels(authIndexes[POWER_LEVELS_ROLE]).getUserLevel(change.sender());
         StateEvent event = new StateEvent(
                 size(),
                 id,
@@ -177,7 +178,7 @@ final class AuthGraph {
                 change,
                 frontierBefore,
                 replaced,
-                senderLevel);
+                getPowerLevels(authIndexes[POWER_LEVELS_ROLE]));
         for (int authIndex : authIndexes) {
             nextInboundEdges.add(authIndex == NONE ? NONE : firstInboundEdges.set(authIndex, edgeTargets.size()));
             edgeTargets.add(authIndex);
@@ -277,20 +278,19 @@ final class AuthGraph {
             event.getId().write(writer);
             writer.writeVarint(event.getPosition())
                     .writeLong(event.getTimestamp() | (event.isLegacy ? 0 : CAUSAL_FLAG));
-            int levelsIndex = getAuthIndex(event.index, POWER_LEVELS_ROLE);
-            event.change.write(event.index == 0 ? PowerLevels.NONE : getPowerLevels(levelsIndex), writer);
+            event.change.write(writer);
             writer.writeVarint(event.frontierBefore).writeVarint(getIndex(event.replaced) + 1L);
         });
     }
 
     /** Appends the events that {@link #writeEvents} wrote. */
-    void readEvents(ByteReader reader) {
+    void readEvents(ByteReader reader, MessageRestrictions restrictions) {
         for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
-            readEvent(reader);
+            readEvent(reader, restrictions);
         }
     }
 
-    private void readEvent(ByteReader reader) {
+    private void readEvent(ByteReader reader, MessageRestrictions restrictions) {
         int[] authIndexes = new int[ROLE_COUNT];
         for (int role = 0; role < ROLE_COUNT; role++) {
             authIndexes[role] = reader.readVarint() - 1;
@@ -299,7 +299,7 @@ final class AuthGraph {
                 EventId.read(reader),
                 reader.readVarint(),
                 reader.readLong(),
-                StateChange.read(reader, keys, getPowerLevels(authIndexes[POWER_LEVELS_ROLE])),
+                StateChange.read(reader, keys, getPowerLevels(authIndexes[POWER_LEVELS_ROLE]), restrictions),
                 reader.readVarint(),
                 findEvent(reader.readVarint() - 1),
                 authIndexes);

@@ -4,8 +4,9 @@ import static org.dunmore.weft.core.state.AuthGraph.NONE;
 import static org.dunmore.weft.core.state.AuthGraph.POWER_LEVELS_ROLE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 
@@ -23,8 +24,8 @@ final class ConflictedLevels {
     private final ConflictedSet conflicts;
     private final WorkCounter work;
 
-    /** By key index: the users whose level differs between two covered events. */
-    private final BitSet changedUsers = new BitSet(0);
+    /** The hashes of the IDs of the users whose level differs between two covered events. */
+    private IntSet changedUsers = IntSet.of();
 
     private long maxChangedLevel;
     private int rootIndex;
@@ -38,7 +39,7 @@ final class ConflictedLevels {
     /** Sorts {@code levelsEvents}, the power levels events of the full conflicted set. {@code root} may be NONE. */
     void summarizeEvents(int root, IntArrayList levelsEvents) {
         rootIndex = root;
-        changedUsers.clear();
+        changedUsers = new IntOpenHashSet();
         maxChangedLevel = Long.MIN_VALUE;
         Arrays.sort(levelsEvents.elements(), 0, levelsEvents.size());
         for (int i = 0; i < levelsEvents.size(); i++) {
@@ -47,10 +48,10 @@ final class ConflictedLevels {
             if (changes != null && isCovered(graph.getAuthIndex(index, POWER_LEVELS_ROLE))) {
                 conflicts.flags[index] |= COVERED;
                 maxChangedLevel = Math.max(maxChangedLevel, changes.maxLevel());
-                for (int keyIndex : changes.keyIndexes()) {
-                    changedUsers.set(keyIndex);
+                for (int userIdHash : changes.userIdHashes()) {
+                    changedUsers.add(userIdHash);
                 }
-                work.addOperations(changes.keyIndexes().length, 3);
+                work.addOperations(changes.userIdHashes().length, 3);
             }
         }
     }
@@ -63,10 +64,10 @@ final class ConflictedLevels {
     boolean isUnaffected(StateEvent event) {
         StateChange change = event.change;
         return isCovered(graph.getAuthIndex(event.index, POWER_LEVELS_ROLE))
-                && !changedUsers.get(change.sender().index())
-                && !changedUsers.get(change.target().index())
+                && !changedUsers.contains(event.getSender().hashCode())
+                && !changedUsers.contains(change.target().stateKey().hashCode())
                 && change.kind() != StateChange.Kind.SERVER_SEAL
                 && (change.kind() != StateChange.Kind.POWER_LEVELS
-                        || (isCovered(event.index) && maxChangedLevel < event.senderLevel));
+                        || (isCovered(event.index) && maxChangedLevel < event.getSenderLevel()));
     }
 }

@@ -65,7 +65,7 @@ final class LegacyReplay {
         Arrays.fill(firstEdges, NONE);
         int[] nextEdges = new int[count * ROLE_COUNT];
         IntHeapPriorityQueue ready = new IntHeapPriorityQueue(count, (left, right) -> {
-            int order = Long.compare(nodes[right].senderLevel, nodes[left].senderLevel);
+            int order = Long.compare(nodes[right].getSenderLevel(), nodes[left].getSenderLevel());
             return order != 0 ? order : EventOrder.compareTimestampAndId(nodes[left], nodes[right]);
         });
         for (int node = 0; node < count; node++) {

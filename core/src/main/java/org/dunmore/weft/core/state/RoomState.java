@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** An immutable map from type and state key to state event. Related states share most of their memory. */
 public final class RoomState {
     public static final RoomState EMPTY = new RoomState(
-            new StateKeyTable(), new PersistentArray<>(), 0, PersistentBitSet.EMPTY, PersistentBitSet.EMPTY);
+            new StateKeyTable(_ -> {
+                throw new IllegalStateException("the empty state has no stored keys");
+            }),
+            new PersistentArray<>(),
+            0,
+            PersistentBitSet.EMPTY,
+            PersistentBitSet.EMPTY);
 
     /** The indexes of this state's events. */
     final PersistentBitSet eventIndexes;

@@ -3,12 +3,15 @@ package org.dunmore.weft.core.state;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.JoinRule;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventId;
 import org.jspecify.annotations.Nullable;
 
 /** An accepted state event, without its content. Each has one instance, so identity is equality. */
 public final class StateEvent {
+    private static final long UNKNOWN_LEVEL = Long.MIN_VALUE;
+
     /** The event's number among the room's state events. Causal ancestors have lower numbers. */
     final int index;
 
@@ -21,9 +24,6 @@ public final class StateEvent {
     /** The event with the same key in the state before this one. */
     final @Nullable StateEvent replaced;
 
-    /** The sender's power level in the state before this event. */
-    final long senderLevel;
-
     /** The number of events in the <em>lineage</em>: this event, {@link #replaced}, the event that it replaced, and so on. */
     final int lineageLength;
 
@@ -33,6 +33,10 @@ public final class StateEvent {
     private final EventId id;
     private final int position;
     private final long timestamp;
+    private final PowerLevels levelsBefore;
+
+    /** Computed at the first use, so that loading a room reads no table of levels. */
+    private long senderLevel = UNKNOWN_LEVEL;
 
     StateEvent(
             int index,
@@ -43,7 +47,7 @@ public final class StateEvent {
             StateChange change,
             int frontierBefore,
             @Nullable StateEvent replaced,
-            long senderLevel) {
+            PowerLevels levelsBefore) {
         this.index = index;
         this.id = id;
         this.position = position;
@@ -52,7 +56,7 @@ public final class StateEvent {
         this.change = change;
         this.frontierBefore = frontierBefore;
         this.replaced = replaced;
-        this.senderLevel = senderLevel;
+        this.levelsBefore = levelsBefore;
         lineageLength = getLineageLength(replaced) + 1;
         StateEvent jump = replaced == null ? null : replaced.lineageJump;
         lineageJump = jump != null
@@ -84,6 +88,14 @@ public final class StateEvent {
 
     public long getTimestamp() {
         return timestamp;
+    }
+
+    /** Returns the sender's power level in the state before this event. */
+    long getSenderLevel() {
+        if (senderLevel == UNKNOWN_LEVEL) {
+            senderLevel = levelsBefore.getUserLevel(change.sender());
+        }
+        return senderLevel;
     }
 
     /** Returns NONE unless this is a member event. */

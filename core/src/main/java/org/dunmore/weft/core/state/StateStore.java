@@ -52,7 +52,11 @@ final class StateStore {
         this.work = work;
         // A state that shares nothing takes under 6 bytes a key and 3 bits an event.
         states = new FrontierCache<>(
-                graph, table, MAX_CACHED_STATES, () -> 6 * graph.keys.size() + graph.size() / 3, RoomState.EMPTY);
+                graph,
+                table,
+                MAX_CACHED_STATES,
+                () -> 6 * graph.keys.getLoadedCount() + graph.size() / 3,
+                RoomState.EMPTY);
     }
 
     RoomState getState(int frontier) {

@@ -157,15 +157,15 @@ public final class Accounts {
 
     /** Returns whether the state of {@code room} names the user, other than as the target of other users' member events. */
     private static boolean isReservedByRoom(String userId, Room room) {
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
         if (!room.getStateGraph().namesUser(userId)) {
-            return false;
+            return levels.listsUser(userId);
         }
         List<StateEvent> memberEvents = Stream.iterate(
                         room.getCurrentState().get(EventTypes.MEMBER, userId),
                         Objects::nonNull,
                         StateEvent::getReplacedEvent)
                 .toList();
-        PowerLevels levels = room.getCurrentState().getPowerLevels();
         // A direct chat gives its invitee a level, which is meant for whoever accepts the invite.
         return memberEvents.isEmpty()
                 || (levels.getUserLevel(userId) > levels.getDefaultUserLevel()
