@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """Writes the archive that UpgradeTest opens: data and a backup of an earlier release.
 
-Usage: create-upgrade-fixture.py LAUNCHER_OF_THAT_RELEASE OUTPUT.zip
+Usage: create-upgrade-fixture.py LAUNCHER_OF_THAT_RELEASE OUTPUT.zip [--damage]
 
 The archive also holds that release's responses, and the keys of its throwaway federation.
+--damage adds two rooms that the release with data format 5 damages by itself.
 """
 
+import http.client
 import json
+import resource
 import socket
 import subprocess
 import sys
@@ -22,6 +25,9 @@ from typing import Any
 LAUNCHER = sys.argv[1]
 PASSWORD = "fixture-password"
 MESSAGE_COUNT = 1200
+IS_DAMAGED = "--damage" in sys.argv[3:]
+SEGMENT_ROW_COUNT = 256
+SAMPLE_WINDOW = 1024
 
 
 def run_weft(*arguments: object) -> None:
@@ -91,6 +97,58 @@ class Server:
         return self.send_request("GET", f"/rooms/{room_id}", admin=True)
 
 
+def damage_branch_index(server: Server, stack: ExitStack) -> Any:
+    """Returns a room whose appends failed half way, because zstd could not be loaded for its first full segment."""
+    room_id = server.create_room(preset="public_chat")
+    for index in range(server.get_summary(room_id)["event_count"], SEGMENT_ROW_COUNT - 1):
+        server.send_message(room_id, f"before-{index}")
+    connection = http.client.HTTPConnection(server.addresses["client"])
+    headers = {"Authorization": f"Bearer {server.token}"}
+    connection.request("GET", "/_matrix/client/v3/account/whoami", headers=headers)
+    connection.getresponse().read()
+    limits = resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    for index in range(SAMPLE_WINDOW):
+        path = f"/_matrix/client/v3/rooms/{room_id}/send/m.room.message/failed-{index}"
+        connection.request("PUT", path, "{}", headers)
+        response = connection.getresponse()
+        response.read()
+        if response.status != 500:
+            raise RuntimeError(f"send {index} got status {response.status}, expected 500")
+        resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, limits)
+    server.stop_process()
+    server.start_process(stack)
+    server.send_message(room_id, "after-restart")
+    return room_id
+
+
+def create_block_with_remnant(origin: Server, member: Server) -> tuple[Any, Any]:
+    """Returns a room whose text block on member holds a remnant, and the ID of a message in that block."""
+    room_id = origin.create_room(preset="public_chat")
+    state_id = origin.send_request("PUT", f"/rooms/{room_id}/state/m.room.message", {"body": "state"})["event_id"]
+    redact_event(origin, origin, room_id, state_id)
+    message_ids = [origin.send_message(room_id, f"block-{i}") for i in range(SEGMENT_ROW_COUNT)]
+    member.send_request("POST", f"/join/{room_id}?via=south", {})
+    return room_id, message_ids[7]
+
+
+def redact_event(sender: Server, observer: Server, room_id: str, event_id: str) -> None:
+    """Returns when observer has the redaction and its proof."""
+    event_count = sender.get_summary(room_id)["event_count"]
+    sender.send_request("PUT", f"/rooms/{room_id}/redact/{event_id}/1", {})
+    wait_until(lambda: observer.get_summary(room_id)["event_count"] >= event_count + 2)
+
+
+def zero_remnant(origin: Server, member: Server, room_id: str, message_id: str, stack: ExitStack) -> None:
+    """A backup scrubs the block, and then fails to verify it."""
+    origin.start_process(stack)
+    redact_event(origin, member, room_id, message_id)
+    origin.stop_process()
+    command = [LAUNCHER, "backup", str(member.directory / "failed"), "--config", str(member.config)]
+    if "not a remnant" not in subprocess.run(command, check=False, capture_output=True, text=True).stderr:
+        raise RuntimeError("the scrub left the remnant intact")
+
+
 def write_history(root: Path, stack: ExitStack) -> dict[str, object]:
     """Fills the data directory of the server north, and returns the expected responses."""
     run_weft("federation", "create", "--dir", root / "root")
@@ -99,6 +157,11 @@ def write_history(root: Path, stack: ExitStack) -> dict[str, object]:
     for server, user in ((north, "alice"), (south, "bob")):
         server.start_process(stack)
         server.register_user(user)
+    damaged_room_ids = []
+    if IS_DAMAGED:
+        damaged_room_ids.append(damage_branch_index(north, stack))
+        block_room_id, block_message_id = create_block_with_remnant(south, north)
+        damaged_room_ids.append(block_room_id)
     room_id = south.create_room(preset="public_chat", name="Old")
     remote_ids = [south.send_message(room_id, f"remote-{i}") for i in range(MESSAGE_COUNT)]
     north.send_request("POST", f"/join/{room_id}?via=south", {})
@@ -140,6 +203,8 @@ def write_history(root: Path, stack: ExitStack) -> dict[str, object]:
     responses = {path: north.send_request("GET", path) for path in paths}
     summary = north.get_summary(room_id)
     run_weft("backup", root / "backup", "--config", north.config)
+    if IS_DAMAGED:
+        zero_remnant(south, north, block_room_id, block_message_id, stack)
     # This write stays in the write-ahead log.
     north.send_request("PUT", "/user/@alice:north/account_data/org.example.late", {"value": 2})
     north.stop_process()
@@ -149,6 +214,7 @@ def write_history(root: Path, stack: ExitStack) -> dict[str, object]:
         "room_id": room_id,
         "invited_room_id": invited_room_id,
         "private_room_id": private_room_id,
+        "damaged_room_ids": damaged_room_ids,
         "sync_token": sync_token,
         "unsynced_event_id": unsynced_event_id,
         "receipt_event_id": local_ids[-1],

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.dunmore.weft.core.graph.StoreRepair;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.RoomGateway;
@@ -143,6 +144,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         ServerConfig.Federation federation = config.federation();
         DataOwner.claimStore(
                 committer.getStore(), setup.identity().certificate().name(), setup.trustRoot());
+        StoreRepair.repairOnce(committer.getStore(), setup.identity());
         Node node = new Node(
                 setup.identity(),
                 setup.trustRoot(),

@@ -30,6 +30,15 @@ public final class Compression {
         this.minBytes = minBytes;
     }
 
+    /**
+     * Loads zstd's native library, which needs file descriptors and a temporary file. Call it at a start: a failure at the
+     * first use is permanent for the process.
+     */
+    public static void loadLibrary() {
+        var _ = Zstd.compressBound(0);
+        var _ = CONTEXTS.get();
+    }
+
     /** Writes the varint {@code 2 * length + compressed}, then the bytes or a length-prefixed zstd frame. */
     public void writeBlock(byte[] source, int offset, int length, ByteWriter output) {
         if (length >= minBytes) {

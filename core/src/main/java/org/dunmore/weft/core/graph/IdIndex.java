@@ -2,6 +2,7 @@ package org.dunmore.weft.core.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -50,6 +51,37 @@ final class IdIndex {
         this.log = log;
         this.fullTables = fullTables;
         this.generationStart = generationStart;
+    }
+
+    /** Returns whether each event of a full generation has an entry in a bucket where a look-up finds it. */
+    static boolean isComplete(KeyValueStore store, int roomNumber, EventLog log) {
+        int storedCount = log.getLength() - log.getLength() % GENERATION_SIZE;
+        // Five bytes an event, because to read the row of each entry would load a segment for each.
+        int[] fingerprints = new int[storedCount];
+        byte[] buckets = new byte[storedCount];
+        for (int position = 0; position < storedCount; position++) {
+            long prefix = getPrefix(log.getEvent(position).getId().getLeadingWord());
+            fingerprints[position] = (int) prefix;
+            buckets[position] = (byte) (prefix >>> Integer.SIZE);
+        }
+        BitSet indexedPositions = new BitSet();
+        store.scanPrefix(Table.ID_INDEX.createKey(roomNumber), (key, value) -> {
+            int bucket = Table.getKeyPart(key, 1);
+            for (int offset = 0; offset + ENTRY_BYTES <= value.length; offset += ENTRY_BYTES) {
+                int fingerprint = ByteReader.getInt(value, offset);
+                int position = ByteReader.getInt(value, offset + Integer.BYTES);
+                if (position >= 0 && position < storedCount && fingerprints[position] == fingerprint) {
+                    int permanentBucket = BUCKET_COUNT
+                            + (buckets[position] << SPLIT_BITS)
+                            + (fingerprint >>> (Integer.SIZE - SPLIT_BITS));
+                    if (bucket == buckets[position] || bucket == permanentBucket) {
+                        indexedPositions.set(position);
+                    }
+                }
+            }
+            return true;
+        });
+        return indexedPositions.cardinality() == storedCount;
     }
 
     /** Adds the event at {@code position}, which must follow the last one added, by {@link EventId#getLeadingWord()}. */

@@ -162,7 +162,7 @@ public final class PackImport {
         if (textBlock != null) {
             room.getTexts().storeBlock(startPosition, textBlock);
         }
-        LogRange range = room.appendRows(rows);
+        LogRange range = registry.appendRows(room, rows);
         for (Branch tip : room.getChains().getTips()) {
             if (tip.headPosition >= startPosition
                     && tip.origin.branches.size() > 1

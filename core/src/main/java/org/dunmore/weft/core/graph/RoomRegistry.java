@@ -64,6 +64,14 @@ public final class RoomRegistry {
             return true;
         });
         storedRooms.forEach((number, roomId) -> addRoom(roomId, number));
+        // A store that lost its tables but kept its write-ahead log has rows of rooms that it no longer lists.
+        for (Table table : List.of(Table.SEGMENTS, Table.TAIL_ROWS)) {
+            Integer lastNumber = store.findLast(
+                    table.createKey(nextRoomNumber),
+                    table.createKey(Integer.MAX_VALUE),
+                    (key, _) -> Table.getKeyPart(key, 0));
+            nextRoomNumber = lastNumber == null ? nextRoomNumber : lastNumber + 1;
+        }
     }
 
     public String getServerName() {
@@ -212,6 +220,16 @@ public final class RoomRegistry {
         return room.authoredBranch != null || origin == null ? room.authoredBranch : origin.getLatestBranch();
     }
 
+    /** Calls {@link Room#appendRows}, and aborts the store's writes if that or a listener fails. */
+    LogRange appendRows(Room room, List<NewRow> rows) {
+        try {
+            return room.appendRows(rows);
+        } catch (RuntimeException | Error e) {
+            store.abortWrites(e);
+            throw e;
+        }
+    }
+
     void notifyAppended(Room room, int startPosition, List<NewRow> rows) {
         int position = startPosition;
         for (NewRow row : rows) {
@@ -308,18 +326,20 @@ public final class RoomRegistry {
                 event.origin(), event.sequence(), references, event.timestamp(), event.body(), signature);
         int frontierAfter =
                 event.body().isState() ? room.getStateGraph().addStateEvent(frontier, event, position) : frontier;
-        room.appendRows(List.of(new NewRow(
-                new IdTable(List.of(event.id()), 1),
-                0,
-                entry,
-                parentPositions,
-                identity.certificate(),
-                room.getStateGraph().findUser(event.body().sender()),
-                true,
-                FlatContent.isFlat(entry.packedBody()),
-                frontier,
-                frontierAfter,
-                NewRow.NO_BLOCK)));
+        appendRows(
+                room,
+                List.of(new NewRow(
+                        new IdTable(List.of(event.id()), 1),
+                        0,
+                        entry,
+                        parentPositions,
+                        identity.certificate(),
+                        room.getStateGraph().findUser(event.body().sender()),
+                        true,
+                        FlatContent.isFlat(entry.packedBody()),
+                        frontier,
+                        frontierAfter,
+                        NewRow.NO_BLOCK)));
         StoredEvent stored = room.getEvent(position);
         room.authoredBranch = room.getChains().getBranch(stored.getBranchIndex());
         return stored;

@@ -167,9 +167,12 @@ public final class StoredEvent {
 
     /** If the text is in the decompressed {@code block}, copies it to the same offset of {@code target}. */
     void copyBlockText(byte[] block, byte[] target) {
-        if (hasFlag(TEXT_IN_BLOCK) && getErasure() == null) {
+        if (hasFlag(TEXT_IN_BLOCK)) {
             ByteReader reader = skipToContent();
-            reader.readByte();
+            if ((reader.readByte() & ERASED) != 0) {
+                // The event arrived erased, so its text in the block is the remnant, which its ID covers.
+                Erasure.read(reader);
+            }
             int textLength = reader.readVarint();
             reader.readVarint();
             int blockOffset = reader.readVarint();

@@ -26,6 +26,12 @@ public interface KeyValueStore {
     /** Visits the same range as {@link #scan}, descending. */
     void scanBackward(byte[] startKey, byte[] endKey, Visitor visitor);
 
+    /**
+     * Reports that {@code cause} has interrupted a change, so that the heap and the uncommitted writes are inconsistent. A
+     * store that commits then discards those writes, and its owner reloads. The caller rethrows {@code cause}.
+     */
+    default void abortWrites(Throwable cause) {}
+
     /** Visits the keys that start with {@code prefix}, ascending. */
     default void scanPrefix(byte[] prefix, Visitor visitor) {
         int length = prefix.length;

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextStoreTest {
     private static final int PACK_EVENT_COUNT = 600;
@@ -59,6 +64,57 @@ class TextStoreTest {
         assertSameEvents(east);
     }
 
+    /** The pack has erased and whole events of every kind, and more are erased before each scrub. */
+    @Test
+    void scrubChangesNoEvent() {
+        sendEvents(PACK_EVENT_COUNT, 300);
+        eraseRandomEvents(source);
+        assertThat(east.importPack(roomId, buildPackWithBlock(0)).getStoredSuffixLength())
+                .isPositive();
+        for (int round = 0; round < 3; round++) {
+            eraseRandomEvents(east.getRoom(roomId));
+            ErasureScrubber scrubber = new ErasureScrubber(east.store, east.rooms);
+            while (scrubber.scrubSlice()) {}
+            east.restartServer(east.store);
+            assertSameEvents(east);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairRestoresZeroedRemnants(boolean erasedAgain) {
+        sendEvents(PACK_EVENT_COUNT, 300);
+        eraseRandomEvents(source);
+        east.importPack(roomId, buildPackWithBlock(0));
+        Room room = east.getRoom(roomId);
+        Map<Boolean, List<StoredEvent>> eventsByErased = IntStream.range(0, room.getLength())
+                .mapToObj(room::getEvent)
+                .collect(Collectors.partitioningBy(event -> event.getErasure() != null));
+        room.getTexts().scrubBlock(0, eventsByErased.get(false));
+        east.restartServer(east.store);
+        if (erasedAgain) {
+            eventsByErased.get(true).forEach(event -> east.getRoom(roomId).eraseContent(event.getPosition(), null));
+        }
+        byte[] packKey = Table.PACK_RANGES.createKey(room.getNumber(), 0);
+        east.store.put(packKey, new byte[0]);
+
+        StoreRepair.repairOnce(east.store, east.identity);
+        east.restartServer(east.store);
+        assertSameEvents(east);
+        assertThat(east.store.get(packKey)).isNull();
+    }
+
+    private void eraseRandomEvents(Room room) {
+        for (int position = 3; position < room.getLength(); position++) {
+            StoredEvent event = room.getEvent(position);
+            if (random.nextInt(3) == 0 && event.getErasure() == null) {
+                EventBody erased = event.getBody().eraseContent(null);
+                east.rooms.getErasureCodes().acceptCode(ErasureCodes.createCode(event.getId(), true, erased.content()));
+                room.eraseContent(position, null);
+            }
+        }
+    }
+
     /** Sends every form of content, state events, and texts around the limit of a short one. */
     private void sendEvents(int count, int maxTextLength) {
         List<String> formats =
@@ -73,7 +129,8 @@ class TextStoreTest {
             } else {
                 byte[] content =
                         formats.get(index % formats.size()).formatted(text).getBytes(UTF_8);
-                west.rooms.authorEvent(source, new EventBody(west.getUserId(), EventTypes.MESSAGE, null, content));
+                String stateKey = index % 15 < 2 ? "key" + index : null;
+                west.rooms.authorEvent(source, new EventBody(west.getUserId(), EventTypes.MESSAGE, stateKey, content));
             }
         }
     }

@@ -51,6 +51,7 @@ public final class HttpServer {
         this.commitGate = commitGate;
         this.router = router;
         this.limits = limits;
+        router.setCommitGate(commitGate);
         scheduler = new FairScheduler(eventLoop, MAX_TURN_NANOS, _ -> 0);
         connectionPool = new FairPool(limits.maxConnections());
         requestPool = new FairPool(limits.maxBufferedRequestBytes());

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.dunmore.weft.server.storage.CommitGate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,8 @@ public final class Router {
     private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
     private Interceptor interceptor = (request, handler) -> handler.handleRequest(request);
     private Function<Request, String> clientIdentifier = request -> request.getAddressId(Set.of());
+
+    private Supplier<Consumer<Throwable>> failureHandlerFactory = () -> _ -> {};
 
     public Router addRoute(String method, String pattern, Handler handler) {
         return addAsyncRoute(
@@ -96,23 +100,31 @@ public final class Router {
         interceptor = value;
     }
 
+    /** Keeps {@code commitGate} from committing the writes of a handler that throws an unexpected exception. */
+    void setCommitGate(CommitGate commitGate) {
+        failureHandlerFactory = commitGate::startTask;
+    }
+
     /** Runs the matching handler, and passes exactly one response to {@code responder}. It does not retain the request. */
     public void routeRequest(Request request, Consumer<Response> responder) {
         Route route;
         try {
             route = findRoute(request);
         } catch (MatrixException e) {
-            responder.accept(toResponse("routing", e));
+            responder.accept(toResponse("routing", e, _ -> {}));
             return;
         }
+        Consumer<Throwable> failureHandler = failureHandlerFactory.get();
         CompletableFuture<Response> future;
         try {
             future = interceptor.interceptRequest(request, route.handler);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | LinkageError | StackOverflowError e) {
             future = CompletableFuture.failedFuture(e);
         }
+        // A later failure belongs to another task. The writes in between may be those of other requests.
+        Consumer<Throwable> currentTaskHandler = future.isDone() ? failureHandler : _ -> {};
         var _ = future.whenComplete((response, exception) ->
-                responder.accept(exception == null ? response : toResponse(route.name, exception)));
+                responder.accept(exception == null ? response : toResponse(route.name, exception, currentTaskHandler)));
     }
 
     private Route findRoute(Request request) {
@@ -160,12 +172,13 @@ public final class Router {
         }
     }
 
-    private Response toResponse(String routeName, Throwable exception) {
+    private Response toResponse(String routeName, Throwable exception, Consumer<Throwable> failureHandler) {
         Throwable cause = exception instanceof CompletionException ? requireNonNull(exception.getCause()) : exception;
         if (exceptionMapper.apply(cause) instanceof MatrixException matrixException) {
             return matrixException.toResponse();
         }
         LOG.error("{} failed", routeName, cause);
+        failureHandler.accept(cause);
         return new MatrixException(500, "M_UNKNOWN", "internal error; the server's log has the cause").toResponse();
     }
 

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.storage;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Tells the event loop's code when its writes to the store are safe. Use it on the event loop only. */
 public interface CommitGate {
@@ -13,4 +14,12 @@ public interface CommitGate {
 
     /** Returns false while the disk is nearly full. Requests that would write must then be refused. */
     boolean isStorageAvailable();
+
+    /**
+     * Returns the handler for an unexpected exception of the task that starts now, which must be called before that task
+     * ends. If the task has written by then, none of its writes is committed, and the server reloads.
+     */
+    default Consumer<Throwable> startTask() {
+        return _ -> {};
+    }
 }

@@ -14,11 +14,12 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.StoreRepair;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.server.config.ConfigException;
 
-/** Checks a database that no server has open: checksums, certificates, hashes, signatures and verdicts. */
+/** Checks a database that no server has open: checksums, certificates, hashes, signatures, verdicts and indexes. */
 public final class DataVerifier {
     private DataVerifier() {}
 
@@ -32,8 +33,13 @@ public final class DataVerifier {
             database.scan(new byte[] {0}, new byte[] {(byte) 0xFF}, true, (_, _) -> true);
             KeyValueStore store = new OverlayStore(database);
             DataOwner.claimStore(store, identity.certificate().name(), trustRoot);
+            // The repair of the next start stays in the heap here.
+            StoreRepair.repairOnce(store, identity);
             List<Room> rooms = new RoomRegistry(store, identity, System::currentTimeMillis).getRooms();
-            rooms.forEach(room -> verifyRoom(room, trustRoot));
+            for (Room room : rooms) {
+                verifyRoom(room, trustRoot);
+                new IndexVerifier(store, room).verifyIndexes();
+            }
             return rooms.stream().mapToLong(Room::getLength).sum() + " events in " + rooms.size() + " rooms";
         } catch (MalformedDataException e) {
             throw new ConfigException(directory + " is damaged: " + e.getMessage(), e);

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DataLoss;
@@ -39,10 +40,10 @@ public final class Database implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
-    private static final int MIN_FORMAT_VERSION = 3;
+    static final int MIN_FORMAT_VERSION = 3;
 
     /** A checkpoint that is older than this counts as abandoned. */
     private static final Duration CHECKPOINT_LIFETIME = Duration.ofMinutes(10);
@@ -55,6 +56,7 @@ public final class Database implements AutoCloseable {
 
     static {
         RocksDB.loadLibrary();
+        Compression.loadLibrary();
     }
 
     private final Path directory;
@@ -90,6 +92,9 @@ public final class Database implements AutoCloseable {
             requireUnlocked(directory);
             requireCompleteOrNew(directory);
             confirmed = CommitMarker.readContent(directory);
+            if (hasDatabase(directory)) {
+                ManifestCheck.requireCompleteManifest(directory, confirmed);
+            }
             logFiles = LogFileCheck.listLogs(directory);
             logDamaged = (readOnly || confirmed == null) && LogFileCheck.isMissingOrDamaged(logFiles);
         } catch (IOException e) {

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.server.storage.Database.Write;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,11 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
             public void onReadFailed(StorageException cause) {
                 abortCommits(cause);
             }
+
+            @Override
+            public void onAborted(Throwable cause) {
+                abortCommits(new IllegalStateException("internal error in a task that changes the store", cause));
+            }
         });
         storageAvailable = database.getFreeBytes() >= RESERVE_BYTES;
         var _ = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -106,6 +112,16 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     @Override
     public boolean isStorageAvailable() {
         return storageAvailable && failure == null;
+    }
+
+    @Override
+    public Consumer<Throwable> startTask() {
+        long startWriteCount = writeCount;
+        return cause -> {
+            if (writeCount > startWriteCount) {
+                store.abortWrites(cause);
+            }
+        };
     }
 
     /** Stops all further commits and fails the waiters, because the state in the heap can no longer be trusted. */

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,11 +33,30 @@ final class LogFileCheck {
 
     /** Throws {@link ConfigException} if the manifest of the database in {@code directory} is damaged. */
     static void requireIntactManifest(Path directory) throws IOException {
-        Path manifest =
-                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+        Path manifest = findManifest(directory);
         if (isDamaged(Files.readAllBytes(manifest))) {
-            throw new ConfigException(manifest + " is damaged; restore a backup, or move data_directory away");
+            throw createDamageError(manifest + " is damaged");
         }
+    }
+
+    /** Returns the file that CURRENT names. Throws {@link ConfigException} if CURRENT holds no such name. */
+    static Path findManifest(Path directory) throws IOException {
+        Path current = directory.resolve("CURRENT");
+        String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+        if (!name.matches("MANIFEST-[0-9]+")) {
+            throw createDamageError(current + " is damaged");
+        }
+        return directory.resolve(name);
+    }
+
+    static ConfigException createDamageError(String damage) {
+        return new ConfigException(damage + "; restore a backup, or move data_directory away");
+    }
+
+    /** Returns whether bytes follow the last valid record of {@code logFile}. */
+    static boolean hasIncompleteRecord(Path logFile) throws IOException {
+        byte[] content = Files.readAllBytes(logFile);
+        return new LogFileCheck(content).skipValidRecords() < content.length;
     }
 
     /** Returns the write-ahead logs of the database in {@code directory}. */

@@ -64,6 +64,11 @@ public final class OverlayStore implements KeyValueStore {
         scanRange(startKey, endKey, false, visitor);
     }
 
+    @Override
+    public void abortWrites(Throwable cause) {
+        listener.onAborted(cause);
+    }
+
     /** Returns the latest write of each key that {@link #removeCommitted} has not removed. */
     List<Write> copyWrites() {
         return new ArrayList<>(overlay.values());
@@ -94,6 +99,8 @@ public final class OverlayStore implements KeyValueStore {
         default void onWritten(int heapBytes) {}
 
         default void onReadFailed(StorageException failure) {}
+
+        default void onAborted(Throwable cause) {}
     }
 
     /** Interleaves the overlay's writes with the database's entries. A write replaces the entry with its key. */

@@ -16,18 +16,18 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Opens what the release with data format 3 wrote. scripts/create-upgrade-fixture.py made the archive. */
+/** Opens what the releases with data formats 3 and 5 wrote. scripts/create-upgrade-fixture.py made the archives. */
 class UpgradeTest {
     @TempDir
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void dataOfFormatThreeOpensWhole(boolean fromBackup) throws Exception {
-        extractFixture();
+    @CsvSource({"format-3, 2, false", "format-3, 2, true", "format-5-damaged, 4, false", "format-5-damaged, 4, true"})
+    void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean fromBackup) throws Exception {
+        extractFixture(archiveName);
         JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected.json"));
         String roomId = expected.path("room_id").asString();
         try (LocalFederation federation = new LocalFederation(directory)) {
@@ -36,7 +36,7 @@ class UpgradeTest {
             if (fromBackup) {
                 LocalFederation.runCommand("restore", directory.resolve("backup"), "--config", config);
             }
-            assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in 2 rooms");
+            assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in " + roomCount + " rooms");
             federation.startOnFreePorts("north");
             JsonClient alice = federation.createClient(
                     "north", expected.path("access_token").asString());
@@ -51,8 +51,9 @@ class UpgradeTest {
                     .isNotEqualTo(fromBackup);
             assertNewServerReceivesHistoryAndInvite(federation, expected);
 
+            LocalFederation.runCommand("backup", directory.resolve("new-backup"), "--config", config);
             federation.stopServer("north");
-            assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in 2 rooms");
+            assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in " + roomCount + " rooms");
         }
     }
 
@@ -100,14 +101,22 @@ class UpgradeTest {
                         .asString());
         TrainingRun.joinRoom(carol, roomId, "north");
         TrainingRun.sendMessages(carol, roomId, 1);
-        waitUntil(() -> federation
-                .createAdminClient("north")
-                .get("/rooms/" + roomId)
-                .equals(federation.createAdminClient("east").get("/rooms/" + roomId)));
+        awaitEqualRooms(federation, roomId);
         waitUntil(() -> carol.get("/sync")
                 .path("rooms")
                 .path("invite")
                 .has(expected.path("private_room_id").asString()));
+        for (JsonNode damagedRoomId : expected.path("damaged_room_ids")) {
+            TrainingRun.joinRoom(carol, damagedRoomId.asString(), "north");
+            awaitEqualRooms(federation, damagedRoomId.asString());
+        }
+    }
+
+    private static void awaitEqualRooms(LocalFederation federation, String roomId) throws InterruptedException {
+        waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/rooms/" + roomId)
+                .equals(federation.createAdminClient("east").get("/rooms/" + roomId)));
     }
 
     /** A later release may add fields, and encode its tokens differently. */
@@ -127,8 +136,8 @@ class UpgradeTest {
         }
     }
 
-    private void extractFixture() throws IOException {
-        try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream("/format-3.zip"))) {
+    private void extractFixture(String archiveName) throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream("/" + archiveName + ".zip"))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 Path file = directory.resolve(entry.getName());
                 DataDirectories.createPrivateDirectory(requireNonNull(file.getParent()));

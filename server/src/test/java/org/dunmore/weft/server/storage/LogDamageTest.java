@@ -2,12 +2,16 @@ package org.dunmore.weft.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.dunmore.weft.server.storage.LogFileCheck.listLogs;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +20,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.storage.Database.Write;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 
 /** A loss of confirmed writes fails verification, which changes no file, and is recorded at the next start. */
@@ -97,6 +104,79 @@ class LogDamageTest {
             }
             assertLossIsReported(directory);
         }
+    }
+
+    /** {@code lastStep} is what follows the last flush. A cut that drops no table loses nothing. */
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "write", "restart", "purge", "backup"})
+    void truncatedManifestLosesNothingOrStopsTheStart(String lastStep) throws IOException {
+        Path original = root.resolve("original");
+        int batchSize = WRITE_COUNT / 4;
+        for (int index = 0; index < WRITE_COUNT; index += batchSize) {
+            try (Database database = new Database(original)) {
+                List<Write> writes = IntStream.range(index, index + batchSize)
+                        .mapToObj(number -> new Write(createKey(number), new byte[10]))
+                        .toList();
+                database.writeBatch(writes, true);
+                if (index + batchSize == WRITE_COUNT && !lastStep.equals("restart")) {
+                    Path checkpoint = database.createCheckpoint();
+                    original = lastStep.equals("backup") ? checkpoint : original;
+                }
+                if (lastStep.equals("purge")) {
+                    database.purgeDeletedData();
+                } else if (lastStep.equals("write")) {
+                    database.writeBatch(writes.subList(0, 1), true);
+                }
+            }
+        }
+        if (lastStep.equals("restart")) {
+            try (Database database = new Database(original)) {
+                database.writeBatch(List.of(new Write(createKey(0), new byte[1])), true);
+            }
+        }
+        byte[] manifest = Files.readAllBytes(LogFileCheck.findManifest(original));
+        int refusedCount = 0;
+        for (int length : listCutLengths(manifest)) {
+            Path directory = copyDirectory(original);
+            Files.write(LogFileCheck.findManifest(directory), Arrays.copyOf(manifest, length));
+            Map<Path, Integer> expectedFiles = hashFiles(directory);
+            Throwable verificationFailure =
+                    catchThrowable(() -> Database.openForVerification(directory).close());
+            try (Database database = new Database(directory)) {
+                assertThat(listStoredIndexes(database)).as("length " + length).hasSize(WRITE_COUNT);
+                assertThat(verificationFailure).isNull();
+            } catch (ConfigException | StorageException _) {
+                refusedCount++;
+                assertThat(verificationFailure).isNotNull();
+                assertThat(hashFiles(directory)).isEqualTo(expectedFiles);
+            }
+        }
+        assertThat(refusedCount).isPositive();
+    }
+
+    /** The manifest names no table of a flush that a crash interrupted, but the write-ahead log still has its data. */
+    @Test
+    void outputOfAnInterruptedFlushIsNoDamage() throws IOException {
+        Path original = root.resolve("original");
+        Path crashed;
+        try (Database database = new Database(original)) {
+            database.createCheckpoint();
+            writeValues(database, 10);
+            crashed = copyDirectory(original);
+        }
+        Files.write(crashed.resolve("000099.sst"), new byte[100]);
+        Files.write(LogFileCheck.findManifest(crashed), new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
+
+        assertComplete(crashed);
+    }
+
+    /** Returns lengths that end a manifest of one block before and within each record. */
+    private static List<Integer> listCutLengths(byte[] manifest) {
+        ByteBuffer records = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
+        return IntStream.iterate(0, start -> start < manifest.length, start -> start + 7 + records.getChar(start + 4))
+                .flatMap(start -> IntStream.of(start, start + 8))
+                .boxed()
+                .toList();
     }
 
     @Test

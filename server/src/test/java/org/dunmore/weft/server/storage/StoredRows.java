@@ -10,6 +10,12 @@ import org.dunmore.weft.core.store.Table;
 public final class StoredRows {
     private StoredRows() {}
 
+    public static void putValue(Path directory, byte[] key, byte[] value) {
+        try (Database database = new Database(directory)) {
+            database.writeBatch(List.of(new Database.Write(key, value)), true);
+        }
+    }
+
     /** Replaces text in uncompressed rows. Both texts must have the same length. */
     public static void replaceText(Path directory, String oldText, String newText) {
         try (Database database = new Database(directory)) {

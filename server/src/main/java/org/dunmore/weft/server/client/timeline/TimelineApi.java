@@ -28,7 +28,8 @@ public final class TimelineApi {
     public TimelineApi(ServerContext context, UserDataSource userData) {
         RoomRegistry rooms = context.rooms();
         ViewRegistry views = new ViewRegistry(context.store(), rooms);
-        WorkQueue workQueue = new WorkQueue(context.eventLoop(), context.gateway()::getCatchUpState);
+        WorkQueue workQueue =
+                new WorkQueue(context.eventLoop(), context.commitGate(), context.gateway()::getCatchUpState);
         SyncRegistry registry = new SyncRegistry(context, views, userData, workQueue);
         Boots boots = new Boots(
                 context.store(), rooms, registry.getChangeLog().getStartNumber(), userData.getStreamPosition());

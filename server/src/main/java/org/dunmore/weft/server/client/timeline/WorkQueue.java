@@ -3,9 +3,12 @@ package org.dunmore.weft.server.client.timeline;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.http.FairScheduler;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.storage.CommitGate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +36,14 @@ final class WorkQueue {
     /** More bulk tasks than this do not fit in one turn. */
     private static final int MAX_UNDELAYED_BULK_TASKS = 4;
 
+    private final CommitGate commitGate;
     private final FairScheduler liveTasks;
     private final FairScheduler bulkTasks;
     private final Supplier<RoomGateway.CatchUpState> catchUpState;
     private boolean catchingUp;
 
-    WorkQueue(EventLoop eventLoop, Supplier<RoomGateway.CatchUpState> catchUpState) {
+    WorkQueue(EventLoop eventLoop, CommitGate commitGate, Supplier<RoomGateway.CatchUpState> catchUpState) {
+        this.commitGate = commitGate;
         this.catchUpState = catchUpState;
         liveTasks = new FairScheduler(eventLoop, TURN_NANOS, _ -> 0);
         bulkTasks = new FairScheduler(eventLoop, TURN_NANOS, this::computePauseNanos);
@@ -80,6 +85,7 @@ final class WorkQueue {
         Runnable task = new Runnable() {
             @Override
             public void run() {
+                Consumer<Throwable> failureHandler = commitGate.startTask();
                 try {
                     T result = slice.get();
                     if (result != null) {
@@ -87,7 +93,10 @@ final class WorkQueue {
                     } else {
                         bulkTasks.prependTask(userId, this);
                     }
-                } catch (RuntimeException e) {
+                } catch (MatrixException e) {
+                    future.completeExceptionally(e);
+                } catch (RuntimeException | LinkageError | StackOverflowError e) {
+                    failureHandler.accept(e);
                     future.completeExceptionally(e);
                 }
             }
