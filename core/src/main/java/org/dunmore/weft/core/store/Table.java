@@ -88,6 +88,7 @@ public enum Table {
     MESSAGE_BLOCKS(0x63),
     OUTAGES(0x64),
     DECLINED_INVITES(0x68),
+    DEFERRED_LEAVES(0x69),
     SEARCH_FILTERS(0x6C),
 
     // Media: 0x80-0x8F

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.view;
 
+import static java.util.Objects.requireNonNull;
+
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -10,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Which events and which state of a room one user may read (docs/history.md). Valid until the room's next event. */
 public final class ReadAccess {
+    private record PositionRange(int startPosition, int endPosition) {
+        boolean containsPosition(int position) {
+            return position >= startPosition && position < endPosition;
+        }
+    }
+
     private final Room room;
     private final Ancestry ancestry;
     private final String userId;
@@ -17,6 +25,9 @@ public final class ReadAccess {
     private final boolean followsLog;
     private final @Nullable StateEvent memberEvent;
     private final @Nullable StateEvent departure;
+
+    /** Computed at its first use, and only if {@link #followsLog}. */
+    private @Nullable PositionRange joinedRange;
 
     // Consecutive events nearly always share their frontier and their setting.
     private int cachedFrontier = StateGraph.EMPTY_FRONTIER;
@@ -36,8 +47,8 @@ public final class ReadAccess {
     }
 
     /**
-     * Returns the access for a client that follows the log. It gets what arrived here before the user's departure, as
-     * it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
+     * Returns the access for a client that follows the log. It also gets what arrived here while the user was certainly
+     * joined, as it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
      */
     public ReadAccess extendToLogPrefix() {
         return departure == null ? this : new ReadAccess(room, ancestry, userId, restrictedRoom, true);
@@ -107,9 +118,39 @@ public final class ReadAccess {
         if (departure == null) {
             return isJoined();
         }
-        return followsLog
-                ? event.getPosition() <= departure.getPosition()
-                : ancestry.isInPast(room, event, departure.getPosition());
+        if (followsLog && joinedRange == null) {
+            joinedRange = findJoinedRange(departure);
+        }
+        return (joinedRange != null && joinedRange.containsPosition(event.getPosition()))
+                || ancestry.isInPast(room, event, departure.getPosition());
+    }
+
+    /**
+     * Returns the positions from the user's latest join to the first event whose arrival may have ended it, which need not
+     * be {@code lastDeparture}: another removal may have won in state resolution until that one arrived.
+     */
+    private PositionRange findJoinedRange(StateEvent lastDeparture) {
+        StateEvent join = requireNonNull(findLatestJoin());
+        StateGraph graph = room.getStateGraph();
+        int endPosition = lastDeparture.getPosition();
+        for (int index = graph.getCommittedEventCount() - 1;
+                graph.getEvent(index).getPosition() > join.getPosition();
+                index--) {
+            StateEvent event = graph.getEvent(index);
+            if (event.getPosition() < endPosition && mayEndJoin(event, join)) {
+                endPosition = event.getPosition();
+            }
+        }
+        return new PositionRange(join.getPosition(), endPosition);
+    }
+
+    /** State resolution can drop {@code join} for a concurrent power event, such as a ban of the user's inviter. */
+    private boolean mayEndJoin(StateEvent event, StateEvent join) {
+        boolean isOwnMemberEvent =
+                event.getType().equals(EventTypes.MEMBER) && event.getStateKey().equals(userId);
+        return isOwnMemberEvent
+                ? event.getMembership() != Membership.JOIN
+                : (event.isPowerEvent() && !room.getStateGraph().includesEvent(event.getFrontierBefore(), join));
     }
 
     private boolean permitsMember(int frontier) {

@@ -42,6 +42,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes. */
 final class ApiFixture implements TimeSource, CommitGate {
+    private static final CertificateAuthority AUTHORITY = new CertificateAuthority(SigningKey.generate());
     private static final EventLoop EVENT_LOOP = new DefaultEventLoop(new DefaultThreadFactory("api-fixture", true));
 
     final String serverName;
@@ -61,9 +62,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     ApiFixture(String serverName) {
         this.serverName = serverName;
         SigningKey key = SigningKey.generate();
-        identity = new ServerIdentity(
-                new CertificateAuthority(SigningKey.generate()).issueCertificate(serverName, key.getPublicKey(), 1),
-                key);
+        identity = new ServerIdentity(AUTHORITY.issueCertificate(serverName, key.getPublicKey(), 1), key);
         restartServer(ServerConfig.Registration.OPEN, false);
     }
 
@@ -106,6 +105,12 @@ final class ApiFixture implements TimeSource, CommitGate {
 
     Room getRoom(String roomId) {
         return rooms.findRoom(RoomId.parse(roomId));
+    }
+
+    /** Imports the events of {@code source} that this server lacks. */
+    void pullFrom(ApiFixture source, String roomId) {
+        Room room = source.getRoom(roomId);
+        runOnLoop(() -> TestPacks.copyEvents(room, room.getLength(), rooms, AUTHORITY.getTrustRoot()));
     }
 
     String getStateContent(String roomId, String type, String stateKey) {

@@ -30,6 +30,7 @@ public final class Memberships {
     private final Profiles profiles;
     private final JsonTable forgottenRooms;
     private final DeclinedInvites declinedInvites;
+    private final DeferredLeaves deferredLeaves;
 
     public Memberships(ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles) {
         this.context = context;
@@ -39,6 +40,7 @@ public final class Memberships {
         pendingJoins = new PendingJoins(context);
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         declinedInvites = new DeclinedInvites(context, rooms);
+        deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
     }
@@ -97,6 +99,8 @@ public final class Memberships {
             Membership membership = room.getCurrentState().getMembership(userId);
             if (membership != Membership.LEAVE && membership != Membership.BAN) {
                 changeMembership(room, userId, userId, Membership.LEAVE, reason);
+            } else {
+                deferredLeaves.addLeave(room, userId, reason);
             }
         });
     }
@@ -112,6 +116,7 @@ public final class Memberships {
         if (room != null && membership != Membership.NONE) {
             forgottenRooms.put(
                     JsonFields.createObject().put("room_length", room.getLength()), userId, roomId.toString());
+            deferredLeaves.addLeave(room, userId, null);
         }
     }
 

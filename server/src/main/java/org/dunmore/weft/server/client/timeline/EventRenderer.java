@@ -48,12 +48,14 @@ final class EventRenderer {
         EventBody body = shown.body();
         JsonOutput output = new JsonOutput(body.content().length + ENVELOPE_BYTES);
         boolean hasUrl = writeEvent(view, shown, dependencies, output);
+        StoredEvent redaction = shown.redaction();
         return new RenderedEvent(
                 shown.event().getPosition(),
                 body.sender(),
                 body.type(),
                 body.stateKey(),
                 hasUrl,
+                redaction == null ? RenderedEvent.NO_REDACTION : redaction.getPosition(),
                 output.getBytes().toByteArray());
     }
 
@@ -138,6 +140,7 @@ final class EventRenderer {
                 body.type(),
                 body.stateKey(),
                 false,
+                RenderedEvent.NO_REDACTION,
                 output.getBytes().toByteArray());
     }
 

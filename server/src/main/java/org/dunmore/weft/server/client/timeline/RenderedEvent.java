@@ -13,16 +13,31 @@ import tools.jackson.databind.JsonNode;
  *
  * @param json an object whose last property is a non-empty {@code unsigned} object
  * @param position the event's log position, or {@link #SYNTHETIC}
+ * @param redactionPosition the log position of the event that {@code redacted_because} describes, or {@link #NO_REDACTION}
  */
 record RenderedEvent(
-        int position, String sender, String type, @Nullable String stateKey, boolean hasUrl, byte[] json) {
+        int position,
+        String sender,
+        String type,
+        @Nullable String stateKey,
+        boolean hasUrl,
+        int redactionPosition,
+        byte[] json) {
     static final int SYNTHETIC = -1;
+    static final int NO_REDACTION = -1;
 
     RenderedEvent removePreviousContent() {
         JsonNode event = Json.MAPPER.readTree(json);
         return event.withObjectProperty("unsigned").remove("prev_content") == null
                 ? this
-                : new RenderedEvent(position, sender, type, stateKey, hasUrl, Json.MAPPER.writeValueAsBytes(event));
+                : new RenderedEvent(
+                        position,
+                        sender,
+                        type,
+                        stateKey,
+                        hasUrl,
+                        redactionPosition,
+                        Json.MAPPER.writeValueAsBytes(event));
     }
 
     /** Returns this event with {@code property}, which is JSON of the form {@code "name":value}, in {@code unsigned}. */
@@ -33,7 +48,7 @@ record RenderedEvent(
                 .writeBytes(property)
                 .writeByte('}')
                 .writeByte('}');
-        return new RenderedEvent(position, sender, type, stateKey, hasUrl, bytes.toByteArray());
+        return new RenderedEvent(position, sender, type, stateKey, hasUrl, redactionPosition, bytes.toByteArray());
     }
 
     static int countBytes(List<RenderedEvent> events) {

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,13 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
     /** Returns the event at {@code position}, or null if this viewer's timelines do not show it. */
     @Nullable
     RenderedEvent readEvent(int position) {
-        return access.canSee(position) ? services.renderCache().getEvent(view, position) : null;
+        return readEvent(services.renderCache(), position);
+    }
+
+    @Nullable
+    RenderedEvent readEvent(RenderCache cache, int position) {
+        RenderedEvent event = access.canSee(position) ? cache.getEvent(view, position) : null;
+        return event == null ? null : maskUnreadableRedaction(event);
     }
 
     /** Returns an event of a state that this viewer may read, even if timelines do not show it. */
@@ -49,6 +56,7 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
             ViewDependencies dependencies = view.createDependencies();
             event = EventRenderer.renderEvent(view, view.showAcceptedEvent(position, dependencies), dependencies);
         }
+        event = maskUnreadableRedaction(event);
         // The replaced event belongs to a state that the viewer may read only if this event is visible.
         return access.canSee(position) ? event : event.removePreviousContent();
     }
@@ -74,6 +82,19 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
         output.beginArray(name);
         events.forEach(event -> writeRoomEvent(event, output));
         output.endArray();
+    }
+
+    /** Renders {@code event} like an erased one, with a synthetic redaction, if the viewer may not read the real one. */
+    private RenderedEvent maskUnreadableRedaction(RenderedEvent event) {
+        if (event.redactionPosition() == RenderedEvent.NO_REDACTION || access.canSee(event.redactionPosition())) {
+            return event;
+        }
+        ViewDependencies dependencies = view.createDependencies();
+        ShownEvent shown = view.showAcceptedEvent(event.position(), dependencies);
+        return EventRenderer.renderEvent(
+                view,
+                new ShownEvent(shown.event(), shown.body(), shown.event(), shown.concurrentWithBan()),
+                dependencies);
     }
 
     private void writeProperties(RenderedEvent event, ByteWriter bytes) {

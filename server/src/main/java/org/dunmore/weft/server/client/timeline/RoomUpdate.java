@@ -283,9 +283,7 @@ final class RoomUpdate {
 
     private void addEvent(int position) {
         StateRow.collectRows(room, position, position + 1, stateRows);
-        RenderedEvent event = reader.access().canSee(position)
-                ? reader.services().pageCache().getEvent(reader.view(), position)
-                : null;
+        RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
         if (event != null) {
             unreadChanged |=
                     MessageIndex.isMessageType(event.type()) || event.type().equals(EventTypes.REDACTION);
@@ -344,8 +342,10 @@ final class RoomUpdate {
     private void addRetraction(Retractions.Retraction retraction) {
         int position = retraction.targetPosition();
         if (reader.access().canSee(position) && !reader.view().isShownInFull(position)) {
-            RenderedEvent event =
-                    EventRenderer.renderRetraction(room.getEvent(position), room.getEvent(retraction.causePosition()));
+            // The synthetic redaction has the sender and the timestamp of its cause.
+            int causePosition =
+                    reader.access().canSee(retraction.causePosition()) ? retraction.causePosition() : position;
+            RenderedEvent event = EventRenderer.renderRetraction(room.getEvent(position), room.getEvent(causePosition));
             trailingEvents.add(event);
             byteCount += event.json().length;
         }

@@ -112,7 +112,10 @@ final class StateUpdate {
                     chunkCache.findStateRows(room, options.coding(), cursor.correctionPosition(), endPosition)) {
                 StateEvent winner = target.get(row.type(), row.stateKey());
                 if (winner == null) {
-                    removedPositionsByKey.put(List.of(row.type(), row.stateKey()), row.position());
+                    // The removal would reveal the key of an event that followed the user's departure.
+                    if (reader.access().isJoined() || reader.access().canSee(row.position())) {
+                        removedPositionsByKey.put(List.of(row.type(), row.stateKey()), row.position());
+                    }
                 } else if (winner.getPosition() != row.position() && winner.getPosition() < endPosition) {
                     addEvent(winner);
                 }

@@ -1,7 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -18,8 +17,6 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
-import org.dunmore.weft.core.graph.PackBuilder;
-import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -29,6 +26,7 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.FakeOriginProbe;
 import org.dunmore.weft.server.client.FinishedRecovery;
+import org.dunmore.weft.server.client.TestPacks;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.PollInterval;
@@ -117,27 +115,11 @@ final class TestServer implements TimeSource, CommitGate {
     }
 
     void pullPrefix(TestServer source, RoomId roomId, int endPosition) {
-        Room room = rooms.openRoom(roomId);
-        int position = 0;
-        while (position < endPosition) {
-            PackBuilder.Result result = PackBuilder.buildPack(
-                    source.getRoom(roomId), position, endPosition, 500, event -> room.findPosition(event.getId()) >= 0);
-            if (result.pack() != null) {
-                importPack(roomId, result.pack());
-            }
-            position = result.endPosition();
-        }
+        TestPacks.copyEvents(source.getRoom(roomId), endPosition, rooms, AUTHORITY.getTrustRoot());
     }
 
     void importPack(RoomId roomId, Pack pack) {
-        PackImport packImport = new PackImport(rooms, rooms.openRoom(roomId), pack, AUTHORITY.getTrustRoot());
-        PackImport.Resolution resolution;
-        do {
-            resolution = packImport.resolveReferences();
-        } while (resolution == PackImport.Resolution.INCOMPLETE);
-        assertThat(resolution).isEqualTo(PackImport.Resolution.COMPLETE);
-        packImport.verifyEvents();
-        packImport.commitEvents();
+        TestPacks.importPack(roomId, pack, rooms, AUTHORITY.getTrustRoot());
     }
 
     /** Gives every server the events of all. */

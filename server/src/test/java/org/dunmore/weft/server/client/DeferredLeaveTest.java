@@ -1,0 +1,86 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A moderator on South removes a member there, while the owner on North demotes that moderator. */
+class DeferredLeaveTest {
+    private final ApiFixture north = new ApiFixture("north.test");
+    private final ApiFixture south = new ApiFixture("south.test");
+    private final User owner = north.registerUser("owner");
+    private final User moderator = south.registerUser("moderator");
+    private final User member = south.registerUser("member");
+    private final String roomId = owner.createRoom(
+            "{'preset':'public_chat','power_level_content_override':{'users':{'@moderator:south.test':50}}}");
+    private final String roomPath = "/rooms/" + roomId;
+
+    DeferredLeaveTest() {
+        south.pullFrom(north, roomId);
+        moderator.joinRoom(roomId).assertOk();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"join, kick, leave", "join, ban, leave", "join, kick, forget", "invite, kick, leave"})
+    void requestAfterARemovalHoldsWhenAHealCancelsTheRemoval(String membership, String removal, String request) {
+        if (membership.equals("join")) {
+            member.joinRoom(roomId).assertOk();
+        } else {
+            moderator.changeMembership(roomId, "invite", member.id).assertOk();
+        }
+        removeMemberInASplit(removal);
+        member.post(roomPath + "/" + request, "{}").assertOk();
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(Membership.LEAVE);
+        member.joinRoom(roomId).assertOk();
+        healAndRestart();
+        assertThat(getMembership()).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void healRestoresAMemberWhoDidNotLeave() {
+        member.joinRoom(roomId).assertOk();
+        removeMemberInASplit("kick");
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void laterInviteAndJoinAreKept() {
+        member.joinRoom(roomId).assertOk();
+        moderator.changeMembership(roomId, "kick", member.id).assertOk();
+        member.post(roomPath + "/leave", "{}").assertOk();
+        moderator.changeMembership(roomId, "invite", member.id).assertOk();
+        healAndRestart();
+        assertThat(getMembership()).isEqualTo(Membership.INVITE);
+
+        member.joinRoom(roomId).assertOk();
+        healAndRestart();
+        assertThat(getMembership()).isEqualTo(Membership.JOIN);
+    }
+
+    private void removeMemberInASplit(String removal) {
+        north.pullFrom(south, roomId);
+        owner.put(roomPath + "/state/m.room.power_levels", "{'users':{}}").assertOk();
+        moderator.changeMembership(roomId, removal, member.id).assertOk();
+    }
+
+    /** A start checks the stored leaves at once. */
+    private void healAndRestart() {
+        south.pullFrom(north, roomId);
+        ApiFixture.runOnLoop(south::restartServer);
+        member.get("/sync").assertOk();
+    }
+
+    private Membership getMembership() {
+        Room room = south.getRoom(roomId);
+        return room.getCurrentState().getMembership(member.id);
+    }
+}
