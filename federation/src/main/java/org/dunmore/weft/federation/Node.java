@@ -448,9 +448,7 @@ public final class Node implements Protocol, RoomGateway {
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
-                case Message.ErasureRequest request ->
-                    connection.sendMessage(requireNonNull(eraser)
-                            .answerRequest(connection.getPeer().getName(), request));
+                case Message.ErasureRequest request -> requireNonNull(eraser).handleRequest(connection, request);
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {
                     offers.answerOffer(connection, offer);

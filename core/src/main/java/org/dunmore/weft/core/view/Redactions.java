@@ -139,11 +139,13 @@ public final class Redactions {
 
     /**
      * Returns whether a stored event forbids an erasure for {@code redaction} for ever: a concurrent revocation or seal of
-     * its sender. That need not be effective, because an event that has yet to arrive can make it so.
+     * its sender, or a revocation of a user who gave the sender rights. That need not be effective, because an event that has yet to arrive can make it so.
      */
     public boolean isContested(StoredEvent redaction, StoredEvent target) {
         return !isByAuthor(redaction, target)
-                && (revocations.hasConcurrentRevocation(redaction) || seals.hasConcurrentSeal(redaction));
+                && (revocations.hasConcurrentRevocation(redaction)
+                        || revocations.hasRevokedGrantor(redaction)
+                        || seals.hasConcurrentSeal(redaction));
     }
 
     public static boolean isByAuthor(StoredEvent redaction, StoredEvent target) {

@@ -75,6 +75,27 @@ public final class RightRevocations {
                 || !hasConcurrentRevocation(room.getEvent(revocation.getPosition()), this::isInCurrentLineage);
     }
 
+    /**
+     * Returns whether the sender's rights may come from a user who lost the right to grant them: whether a revocation
+     * outside the past of {@code event} is concurrent with its target's power levels event, or invite of the sender, inside it.
+     */
+    boolean hasRevokedGrantor(StoredEvent event) {
+        StateGraph graph = room.getStateGraph();
+        int frontier = event.getFrontierBefore();
+        Map<Key, StateEvent> newestGrants = new HashMap<>();
+        for (Key key : List.of(POWER_LEVELS_KEY, new Key(EventTypes.MEMBER, event.getSender()))) {
+            StateEvent grant = graph.getStateEvent(frontier, key.type, key.stateKey);
+            for (; grant != null; grant = grant.getReplacedEvent()) {
+                if (key.equals(POWER_LEVELS_KEY) || grant.getMembership() == Membership.INVITE) {
+                    newestGrants.putIfAbsent(new Key(key.type, grant.getSender()), grant);
+                }
+            }
+        }
+        return newestGrants.values().stream()
+                .anyMatch(grant -> hasConcurrentRevocation(
+                        room.getEvent(grant.getPosition()), revocation -> !graph.includesEvent(frontier, revocation)));
+    }
+
     /** Returns whether a seal with {@code stateKey} that {@code filter} accepts is concurrent with {@code event}. */
     boolean hasConcurrentSeal(String stateKey, StoredEvent event, Predicate<StateEvent> filter) {
         return hasConcurrentCandidate(new Key(EventTypes.SEAL, stateKey), event, filter);

@@ -21,6 +21,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.erasure.ProofPublisher.Timing;
 import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
@@ -90,9 +91,9 @@ public final class Eraser {
         return jobs.isIdle() && !confirmer.isWaiting();
     }
 
-    /** Erases the event of {@code request} if the peer may ask for that. */
-    public ErasureReceipt answerRequest(String requesterName, ErasureRequest request) {
-        return signer.answerRequest(requesterName, request);
+    /** Erases the event of {@code request} if the peer may ask for that, and answers. */
+    public void handleRequest(Connection connection, ErasureRequest request) {
+        signer.handleRequest(connection, request);
     }
 
     /**

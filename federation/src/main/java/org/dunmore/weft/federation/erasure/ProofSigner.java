@@ -15,6 +15,7 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.OfferDelivery;
 import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
@@ -53,8 +54,11 @@ final class ProofSigner {
         this.republisher = republisher;
     }
 
-    ErasureReceipt answerRequest(String requesterName, ErasureRequest request) {
-        return answerRequest(requesterName, request, room -> confirmTips(new Requester(room, requesterName)));
+    /** The requester never asks again once it has the proof, so the answer waits until the erasure is durable. */
+    void handleRequest(Connection connection, ErasureRequest request) {
+        ErasureReceipt receipt =
+                answerRequest(connection.getPeer().getName(), request, room -> confirmTips(room, connection));
+        context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
     }
 
     /** {@code isRequesterInformed} tests whether the requester held the room's power events when it made {@code request}. */
@@ -114,13 +118,15 @@ final class ProofSigner {
     }
 
     /** Offers the room's tips unless that was done, and returns whether the peer has had time to act on them. */
-    private boolean confirmTips(Requester requester) {
+    private boolean confirmTips(Room room, Connection connection) {
+        Requester requester = new Requester(room, connection.getPeer().getName());
         TipsOffer offer = offers.get(requester);
-        if (offer == null || offer.frontier != requester.room.getCurrentFrontier()) {
+        // On a new connection the requester may run on a restored disk.
+        if (offer == null || offer.frontier != room.getCurrentFrontier() || !offer.connection.equals(connection)) {
             if (offer != null) {
                 offer.unconfirmedOffers.forEach(outbox::cancelDelivery);
             }
-            offer = new TipsOffer(requester.room, requester.serverName);
+            offer = new TipsOffer(room, connection);
             offers.put(requester, offer);
         }
         return offer.unconfirmedOffers.isEmpty()
@@ -129,17 +135,20 @@ final class ProofSigner {
 
     /** The offers to one requester of the tips that a room had at {@link #frontier}. */
     private final class TipsOffer {
+        final Connection connection;
         final int frontier;
         final List<Delivery> unconfirmedOffers = new ArrayList<>();
         long confirmedMillis = Scheduler.DISTANT_PAST;
 
-        TipsOffer(Room room, String serverName) {
+        TipsOffer(Room room, Connection connection) {
+            this.connection = connection;
             frontier = room.getCurrentFrontier();
             for (EventId tipId : room.getTipIds()) {
-                unconfirmedOffers.add(new OfferDelivery(room.getId(), tipId, serverName, offer -> {
-                    unconfirmedOffers.remove(offer);
-                    confirmedMillis = context.scheduler().getNow();
-                }));
+                unconfirmedOffers.add(new OfferDelivery(
+                        room.getId(), tipId, connection.getPeer().getName(), offer -> {
+                            unconfirmedOffers.remove(offer);
+                            confirmedMillis = context.scheduler().getNow();
+                        }));
                 outbox.addDelivery(unconfirmedOffers.getLast(), Delivery.Priority.BACKGROUND);
             }
         }

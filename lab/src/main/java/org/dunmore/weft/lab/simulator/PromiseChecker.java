@@ -61,6 +61,8 @@ final class PromiseChecker {
 
     boolean checksEvents = true;
 
+    final ErasureChecker erasures = new ErasureChecker();
+
     private long contentBytes;
     private final Set<SimulatedServer> serversWithDiskLoss = new HashSet<>();
     private final Map<String, SimulatedServer> serversByName = new HashMap<>();
@@ -79,6 +81,7 @@ final class PromiseChecker {
         if (!checksEvents) {
             return;
         }
+        erasures.watchProcess(process);
         Map<RoomId, Integer> checkedLengths = new HashMap<>();
         RoomRegistry rooms = process.getNode().getRooms();
         for (Room room : rooms.getRooms()) {
@@ -105,6 +108,7 @@ final class PromiseChecker {
             return;
         }
         checkTips(server, room);
+        erasures.checkHiddenTexts(server, room);
         ReplicaDigests digests =
                 new ReplicaDigests(server, room.getCurrentState().computeDigest(), computeHistoryDigest(process, room));
         if (!digestsByTips.containsKey(room.getTipIds())) {

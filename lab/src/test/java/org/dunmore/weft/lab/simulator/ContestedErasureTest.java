@@ -24,7 +24,6 @@ class ContestedErasureTest {
     private static final int SERVER_COUNT = 4;
     private static final int SETTLE_MILLIS = 10_000;
 
-    private final ErasureChecker checker = new ErasureChecker();
     private Fixture fixture;
     private EventId target;
 
@@ -86,6 +85,26 @@ class ContestedErasureTest {
         assertThat(isErased(CREATOR)).isTrue();
     }
 
+    /** Resolution can keep levels that a banned user set, if a later edit on the same side repeats them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void promotionByConcurrentlyBannedUserErasesNothing(boolean moderatorEditsLevels) {
+        createRoom(1);
+        awaitResult(setLevels(CREATOR, 0, 0));
+        fixture.awaitConvergence(CREATOR, MODERATOR, ADMINISTRATOR, AUTHOR);
+        fixture.splitNetwork(CREATOR, AUTHOR);
+        fixture.setMembership(CREATOR, ADMINISTRATOR, "ban");
+        fixture.awaitEvent(MODERATOR, awaitResult(setLevels(ADMINISTRATOR, 50, 0)));
+        if (moderatorEditsLevels) {
+            awaitResult(setLevels(MODERATOR, 50, 10));
+        }
+        awaitResult(redactEvent(MODERATOR, target));
+
+        healNetwork();
+
+        assertThat(isErased(AUTHOR)).isFalse();
+    }
+
     @Test
     void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan() {
         createRoom(1);
@@ -100,10 +119,12 @@ class ContestedErasureTest {
         awaitErasure(MODERATOR);
     }
 
-    @Test
-    void departedOriginKeepsErasureThroughPowerLoss() {
-        createRoom(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void departedOriginKeepsErasureThroughPowerLoss(int seed) {
+        createRoom(seed);
         fixture.awaitEvent(CREATOR, fixture.setMembership(AUTHOR, AUTHOR, "leave"));
+        fixture.getServer(AUTHOR).setSyncMillis(500);
         awaitResult(redactEvent(CREATOR, target));
         awaitErasure(CREATOR);
 
@@ -138,7 +159,7 @@ class ContestedErasureTest {
         healNetwork();
 
         for (SimulatedServer server : fixture.simulation().getServers()) {
-            checker.checkHiddenTexts(server, server.getRoom(fixture.roomId()));
+            fixture.simulation().checker.checkConsistency(server.getProcess(), server.getRoom(fixture.roomId()));
         }
     }
 
@@ -156,7 +177,6 @@ class ContestedErasureTest {
 
     private void createRoom(int seed) {
         fixture = Fixture.createFixture(new Simulation(seed, SERVER_COUNT), SERVER_COUNT);
-        fixture.simulation().getServers().forEach(server -> checker.watchProcess(server.getProcess()));
         awaitResult(setLevels(CREATOR, 50, 0));
         target = fixture.sendMessage(AUTHOR);
         fixture.awaitConvergence(IntStream.range(0, SERVER_COUNT).toArray());

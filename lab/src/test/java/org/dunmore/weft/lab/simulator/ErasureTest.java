@@ -304,6 +304,7 @@ class ErasureTest {
     }
 
     private static void eraseLocally(Fixture fixture, int index, EventId target, @Nullable ErasureProof proof) {
+        fixture.simulation().checker.erasures.exemptEvent(target);
         Room room = fixture.getRoom(index);
         fixture.getServer(index).getProcess().runTask(() -> room.eraseContent(room.findPosition(target), proof));
     }
