@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation;
 
 import java.util.Collection;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Connection;
@@ -19,6 +20,12 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
     @Override
     public Collection<Peer> getPeers() {
         return peers.getDirectory().getPeers();
+    }
+
+    @Override
+    public boolean hasCurrentKey(Peer peer) {
+        ServerCertificate certificate = peers.getDirectory().findCertificate(peer.getName());
+        return certificate != null && peers.getDirectory().isCurrent(certificate);
     }
 
     @Override

@@ -7,7 +7,7 @@ import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored fact that a data directory lacks data which it once held. It is deleted when every room is complete again.
+ * The stored fact that a data directory lacks data which it once held. It is deleted when the recovery ends.
  *
  * @param wallMillis when the loss was detected
  */
@@ -31,7 +31,9 @@ public record DataLoss(Cause cause, long wallMillis) {
         return new DataLoss(Cause.valueOf(in.readString(value.length, "cause length")), in.readLong());
     }
 
+    /** Also discards the progress of an earlier recovery, which a backup may hold. */
     public void writeTo(KeyValueStore store) {
+        UncomparedPeers.deleteFrom(store);
         store.put(
                 Table.DATA_LOSS.createKey(),
                 new ByteWriter(32)

@@ -12,7 +12,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 
 /**
  * Connects to other servers after a start, so that their room lists can be compared. After a suspected data loss that is
- * every server, since any of them may be the only other member of a lost room. Otherwise it is a few.
+ * every server, until it has been compared, since any of them may be the only holder of a lost room. Otherwise it is a few.
  */
 final class DirectorySweep {
     private static final long INTERVAL_MILLIS = 500;
@@ -26,6 +26,7 @@ final class DirectorySweep {
     private final NodeContext context;
     private final RoomRecovery recovery;
     private final RoomCompleteness completeness;
+    private final UncomparedPeers uncomparedPeers;
     private final RoomRecovery.Network network;
     private final Alarm alarm;
     private final Set<Peer> dialedPeers = new HashSet<>();
@@ -35,7 +36,12 @@ final class DirectorySweep {
     private final Set<String> coveringNames = new HashSet<>();
 
     DirectorySweep(
-            NodeContext context, RoomRecovery recovery, RoomCompleteness completeness, RoomRecovery.Network network) {
+            NodeContext context,
+            RoomRecovery recovery,
+            RoomCompleteness completeness,
+            UncomparedPeers uncomparedPeers,
+            RoomRecovery.Network network) {
+        this.uncomparedPeers = uncomparedPeers;
         this.context = context;
         this.recovery = recovery;
         this.completeness = completeness;
@@ -60,42 +66,59 @@ final class DirectorySweep {
 
     private void advanceSweep() {
         NodeSettings settings = context.settings();
+        // Other connections reach the rest in time, but not metered servers.
+        Comparator<Peer> order = Comparator.comparing((Peer peer) -> peer.isMetered() != settings.isBehindNat())
+                .thenComparing(peer -> !coveringNames.contains(peer.getName()));
+        List<Peer> remaining = Stream.concat(
+                        uncomparedPeers
+                                .streamPeers()
+                                .filter(peer -> !uncomparedPeers.hasTimedOut() || !recovery.hasListed(peer)),
+                        streamStartupPeers(order))
+                .distinct()
+                .filter(peer ->
+                        !peer.isConnected() || !dialedPeers.contains(peer) || uncomparedPeers.containsPeer(peer))
+                .sorted(Comparator.comparing((Peer peer) -> peer.getAddresses().isEmpty())
+                        .thenComparing(order))
+                .toList();
+        if (remaining.isEmpty()) {
+            return;
+        }
+        alarm.wakeAfter(INTERVAL_MILLIS);
+        if (settings.metered() && network.isReceivingLargeGap()) {
+            return;
+        }
+        boolean urgent = !settings.metered() && (!startedEmpty || recovery.isLossSuspected());
+        int dialCount = urgent ? DIALS_PER_INTERVAL : 1;
+        for (Peer peer : remaining) {
+            if (!dialedPeers.contains(peer)) {
+                if (dialCount-- > 0) {
+                    dialedPeers.add(peer);
+                    network.requestConnection(peer, true);
+                }
+            } else if (!peer.isConnected()) {
+                network.requestConnection(peer, urgent && !peer.isUnreachable() && !recovery.hasListed(peer));
+            }
+        }
+    }
+
+    /** Returns the servers that have yet to send a list in this run, whether or not an earlier run compared them. */
+    private Stream<Peer> streamStartupPeers(Comparator<Peer> order) {
+        NodeSettings settings = context.settings();
         // Nobody can dial a server behind NAT, and a peer that withholds a room can tell its members that this server
         // is present.
         boolean retriesFailedDials = settings.isBehindNat() || completeness.getIncompleteCount() > 0;
         if (!retriesFailedDials && (settings.metered() || (startedEmpty && !recovery.isLossSuspected()))) {
-            return;
-        }
-        if (settings.metered() && network.isReceivingLargeGap()) {
-            alarm.wakeAfter(INTERVAL_MILLIS);
-            return;
+            return Stream.empty();
         }
         boolean keepsFailedPeers =
                 retriesFailedDials || recovery.awaitsFarPeer(context.scheduler().getNow());
-        List<Peer> remaining = network.getPeers().stream()
+        return network.getPeers().stream()
                 .filter(peer ->
                         !peer.getAddresses().isEmpty() && !peer.getName().equals(context.getServerName()))
-                // Other connections reach the rest in time, but not metered servers.
-                .sorted(Comparator.comparing((Peer peer) -> peer.isMetered() != settings.isBehindNat())
-                        .thenComparing(peer -> !coveringNames.contains(peer.getName())))
-                .limit(startedEmpty || recovery.isLossSuspected() ? Long.MAX_VALUE : MAX_STARTUP_PEER_COUNT)
+                .sorted(order)
+                .limit(startedEmpty ? Long.MAX_VALUE : MAX_STARTUP_PEER_COUNT)
                 .filter(peer -> !recovery.hasListed(peer)
-                        && (keepsFailedPeers || !dialedPeers.contains(peer) || !peer.isUnreachable()))
-                .filter(peer -> !peer.isConnected() || !dialedPeers.contains(peer))
-                .toList();
-        boolean urgent = !settings.metered() && (!startedEmpty || recovery.isLossSuspected());
-        int dialCount = urgent ? DIALS_PER_INTERVAL : 1;
-        for (Peer peer : remaining) {
-            if (dialedPeers.contains(peer)) {
-                network.requestConnection(peer, urgent && !peer.isUnreachable());
-            } else if (dialCount-- > 0) {
-                dialedPeers.add(peer);
-                network.requestConnection(peer, true);
-            }
-        }
-        if (!remaining.isEmpty()) {
-            alarm.wakeAfter(INTERVAL_MILLIS);
-        }
+                        && (keepsFailedPeers || !dialedPeers.contains(peer) || !peer.isUnreachable()));
     }
 
     boolean hasDialed(Peer peer) {

@@ -49,7 +49,11 @@ final class PeerComparison {
         boolean proven;
         int checkedLength;
 
-        Difference(ListedRoom listed, int checkedLength, ProgressDeadline deadline) {
+        /** When the peer listed or proved the room, or last delivered events of it. */
+        long progressMillis;
+
+        Difference(ListedRoom listed, int checkedLength, ProgressDeadline deadline, long now) {
+            progressMillis = now;
             this.deadline = deadline;
             this.listed = listed;
             this.checkedLength = checkedLength;
@@ -59,6 +63,7 @@ final class PeerComparison {
     private final NodeContext context;
     private final RoomRecovery recovery;
     private final RoomCompleteness completeness;
+    private final UncomparedPeers uncomparedPeers;
     private final Peer peer;
     private final Map<RoomId, Difference> differences = new LinkedHashMap<>();
 
@@ -71,6 +76,11 @@ final class PeerComparison {
     private boolean awaitsPage;
     private int nextCursor;
     private boolean listed;
+    private boolean hasListedHeldRoom;
+
+    /** When the latest page or the tags were requested. */
+    private long requestMillis;
+
     private @Nullable Connection tagsConnection;
     private boolean tagsReceived;
 
@@ -80,17 +90,29 @@ final class PeerComparison {
     private long creditedEventCount;
     private boolean awaited = true;
 
-    PeerComparison(NodeContext context, RoomRecovery recovery, RoomCompleteness completeness, Peer peer) {
+    PeerComparison(
+            NodeContext context,
+            RoomRecovery recovery,
+            RoomCompleteness completeness,
+            UncomparedPeers uncomparedPeers,
+            Peer peer) {
+        this.uncomparedPeers = uncomparedPeers;
         this.context = context;
         this.recovery = recovery;
         this.completeness = completeness;
         this.peer = peer;
         deadline = new ProgressDeadline(context.scheduler());
+        requestMillis = context.scheduler().getNow();
     }
 
     /** Returns whether the peer has sent a list to its end. */
     boolean isListed() {
         return listed;
+    }
+
+    /** Returns whether this server holds every event of the peer's list, and the peer's transaction tags. */
+    boolean isComplete() {
+        return listed && !listRequired && !isListing() && differences.isEmpty() && !needsTags();
     }
 
     /** Returns whether a page or a listed event is outstanding on an open connection. */
@@ -108,6 +130,15 @@ final class PeerComparison {
         return awaited
                 && !isStalled(differences.get(roomId))
                 && (!listed || listRequired || isListing() || differences.containsKey(roomId));
+    }
+
+    /** Returns whether the peer may still bring events of {@code roomId} or their tags, and has lately shown progress in that. */
+    boolean isProgressingFor(RoomId roomId, long now) {
+        Difference difference = differences.get(roomId);
+        long minMillis = now - RoomRecovery.getContactTimeoutMillis(peer);
+        return awaited
+                && (((!listed || isListing() || needsTags()) && requestMillis > minMillis)
+                        || (difference != null && difference.progressMillis > minMillis && !isStalled(difference)));
     }
 
     /** Returns whether the peer is expected to return events that this server wrote in {@code roomId}. */
@@ -136,11 +167,15 @@ final class PeerComparison {
         listRequired |= !isListing() && differences.isEmpty();
     }
 
+    void restartIfStalled() {
+        listRequired |= !isListing() && !differences.isEmpty() && isStalled();
+    }
+
     /** Removes the differences that have been fetched, applies the timeout, and requests the next page if it is due. */
     void advanceComparison(long now) {
         differences.values().removeIf(this::checkDifference);
-        boolean stalled = deadline.hasExpired() && differences.values().stream().allMatch(this::isStalled);
-        if (stalled) {
+        boolean stalled = isStalled();
+        if (stalled && !uncomparedPeers.containsPeer(peer)) {
             // The room's ordinary replication fetches the rest, and RoomCompleteness keeps what is proven to be
             // missing.
             differences
@@ -161,6 +196,7 @@ final class PeerComparison {
         }
         if (needsTags() && !connection.equals(tagsConnection)) {
             tagsConnection = connection;
+            requestMillis = now;
             connection.sendMessage(new TransactionTags(TagAction.REQUEST, new byte[0]));
         }
         if (listRequired && now >= listBackoff.getEndMillis()) {
@@ -199,8 +235,11 @@ final class PeerComparison {
         Difference difference = differences.get(proof.roomId());
         if (difference != null && difference.awaitsProof) {
             difference.awaitsProof = false;
+            difference.progressMillis = context.scheduler().getNow();
             creditRoom(connection, proof.roomId());
-            if (!completeness.holdsEvent(proof.roomId(), event.id())) {
+            if (completeness.holdsEvent(proof.roomId(), event.id())) {
+                fetchMissingTip(connection, difference.listed);
+            } else {
                 difference.proven = true;
                 List<EventId> tips = difference.listed.tips();
                 // A removed server is sent the past of its removal, which may not include its own last event.
@@ -222,12 +261,16 @@ final class PeerComparison {
                         && (!listed || differences.values().stream().anyMatch(difference -> difference.awaitsProof)));
     }
 
+    private boolean isStalled() {
+        return deadline.hasExpired() && differences.values().stream().allMatch(this::isStalled);
+    }
+
     private boolean isStalled(@Nullable Difference difference) {
         return deadline.hasExpired() && (difference == null || difference.deadline.hasExpired());
     }
 
     private boolean needsTags() {
-        return !tagsReceived && !creditedRoomIds.isEmpty() && recovery.isLossSuspected();
+        return !tagsReceived && (hasListedHeldRoom || !creditedRoomIds.isEmpty()) && recovery.isLossSuspected();
     }
 
     private boolean isListing() {
@@ -244,6 +287,7 @@ final class PeerComparison {
 
     private void requestPage(Connection connection) {
         awaitsPage = true;
+        requestMillis = context.scheduler().getNow();
         connection.sendMessage(new RoomListRequest(nextCursor));
     }
 
@@ -255,21 +299,34 @@ final class PeerComparison {
             creditRoom(connection, roomId);
         }
         if (room != null) {
+            hasListedHeldRoom = true;
             checkOwnChain(room);
         }
         if (holdsListedEvents(entry)) {
             completeness.recordCompared(roomId, peer);
             return;
         }
-        Difference difference =
-                new Difference(entry, room == null ? 0 : room.getLength(), new ProgressDeadline(deadline));
+        Difference difference = new Difference(
+                entry,
+                room == null ? 0 : room.getLength(),
+                new ProgressDeadline(deadline),
+                context.scheduler().getNow());
         difference.awaitsProof = !holdsOwnEvent(entry);
         if (difference.awaitsProof) {
             connection.sendMessage(new RoomProofRequest(roomId));
+        } else if (!member || !completeness.isShared(roomId)) {
+            // Ordinary replication runs only between servers that are joined in the stored state, which may be
+            // outdated.
+            fetchMissingTip(connection, entry);
         }
-        if (difference.awaitsProof || member) {
-            differences.put(roomId, difference);
-        }
+        differences.put(roomId, difference);
+    }
+
+    private void fetchMissingTip(Connection connection, ListedRoom entry) {
+        entry.tips().stream()
+                .filter(tip -> !completeness.holdsEvent(entry.roomId(), tip))
+                .findFirst()
+                .ifPresent(tip -> recovery.fetchEvent(connection, entry.roomId(), tip));
     }
 
     private void creditRoom(Connection connection, RoomId roomId) {
@@ -286,12 +343,17 @@ final class PeerComparison {
         if (room == null || room.getLength() == difference.checkedLength) {
             return false;
         }
+        int newEventCount = room.getLength() - difference.checkedLength;
+        long deliveredCount = Math.min(newEventCount, peer.getDeliveredEventCount() - creditedEventCount);
+        creditedEventCount += deliveredCount;
+        if (deliveredCount > 0) {
+            difference.progressMillis = context.scheduler().getNow();
+        }
         // Once another member has confirmed the room, its live events are no sign that this peer delivers.
         if (completeness.isUncompared(roomId)) {
-            int newEventCount = room.getLength() - difference.checkedLength;
             difference.deadline.addMillis(MILLIS_PER_EVENT * newEventCount);
-            long deliveredCount = Math.min(newEventCount, peer.getDeliveredEventCount() - creditedEventCount);
-            creditedEventCount += deliveredCount;
+        }
+        if (completeness.isUncompared(roomId) || completeness.isIncomplete(roomId)) {
             deadline.addMillis(MILLIS_PER_EVENT * deliveredCount);
         }
         difference.checkedLength = room.getLength();
@@ -314,15 +376,19 @@ final class PeerComparison {
         return entry.ownEventId() != null && !completeness.isUncompared(entry.roomId()) && holdsOwnEvent(entry);
     }
 
+    /** For a removed server the entry has only the removal. An older copy of the room may end in an earlier one. */
     private boolean holdsOwnEvent(ListedRoom entry) {
         EventId ownEventId = entry.ownEventId();
         return ownEventId == null
-                ? context.rooms().findRoom(entry.roomId()) != null
+                ? context.rooms().findRoom(entry.roomId()) != null && holdsTips(entry)
                 : completeness.holdsEvent(entry.roomId(), ownEventId);
     }
 
     private boolean holdsListedEvents(ListedRoom entry) {
-        return holdsOwnEvent(entry)
-                && entry.tips().stream().allMatch(tip -> completeness.holdsEvent(entry.roomId(), tip));
+        return holdsOwnEvent(entry) && holdsTips(entry);
+    }
+
+    private boolean holdsTips(ListedRoom entry) {
+        return entry.tips().stream().allMatch(tip -> completeness.holdsEvent(entry.roomId(), tip));
     }
 }

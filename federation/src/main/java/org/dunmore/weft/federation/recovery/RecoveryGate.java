@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.recovery;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -11,16 +12,25 @@ public interface RecoveryGate {
     /** Returns whether requests about {@code roomId}, or about the set of all rooms if it is null, may be answered. */
     boolean isReady(@Nullable RoomId roomId);
 
-    /** Completes with true once {@link #isReady} holds, or with false after {@code timeoutMillis}. */
-    CompletableFuture<Boolean> awaitReady(@Nullable RoomId roomId, long timeoutMillis);
-
     /** Returns whether this server knows of a data loss and has not yet found {@code roomId} to be complete. */
     boolean isRecovering(RoomId roomId);
 
-    /** Completes with true once {@link #isRecovering} is false, or with false after {@code timeoutMillis}. */
-    CompletableFuture<Boolean> awaitRecovered(RoomId roomId, long timeoutMillis);
+    /**
+     * Returns whether another server may still return lost events of {@code roomId}, or of any room if it is null. This can
+     * hold for days beside a server that is down, so only a denial may depend on it.
+     */
+    boolean mayLackEvents(@Nullable RoomId roomId);
+
+    /** Completes with true once {@code condition}, which depends on the recovery, holds, or with false after {@code timeoutMillis}. */
+    CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis);
 
     RecoveryStatus getStatus();
+
+    /** Records a client's event. Its room stays ready from then on, as in any split. */
+    void recordAuthoredEvent(Room room, StoredEvent event);
+
+    /** Returns whether a client wrote the state event at {@code position} since the start, and so after any lost event. */
+    boolean isAuthoredSinceStart(Room room, int position);
 
     /** Lets other servers keep the fact that the request {@code transaction} created {@code event}. */
     void recordTransaction(Room room, byte[] transaction, StoredEvent event);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.recovery;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param recovering whether that loss is still unrepaired
  * @param uncomparedRoomCount the joined rooms that no other member has confirmed as complete since the start
  * @param incompleteRoomCount the rooms that provably lack events which this server once held
+ * @param uncomparedServerNames the servers that may still hold events which a known or suspected loss removed
  */
 public record RecoveryStatus(
-        @Nullable DataLoss dataLoss, boolean recovering, int uncomparedRoomCount, int incompleteRoomCount) {}
+        @Nullable DataLoss dataLoss,
+        boolean recovering,
+        int uncomparedRoomCount,
+        int incompleteRoomCount,
+        List<String> uncomparedServerNames) {}

@@ -130,6 +130,12 @@ final class RoomCompleteness {
                         origin.getBranches().size());
     }
 
+    /** Returns whether the stored state has joined users of this server and of another. */
+    boolean isShared(RoomId roomId) {
+        Room room = rooms.findRoom(roomId);
+        return room != null && isShared(room);
+    }
+
     private boolean isShared(Room room) {
         Set<String> members = room.getServers().getJoinedServers();
         return members.size() > 1 && members.contains(rooms.getServerName());

@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
@@ -62,11 +63,15 @@ public final class RoomRecovery implements RecoveryGate {
 
     private static final long WAITING_POLL_MILLIS = 20;
     private static final long BACKGROUND_POLL_MILLIS = 500;
+    private static final long UNCOMPARED_PEER_POLL_MILLIS = 10_000;
 
     /** What recovery needs from the rest of the node. */
     public interface Network {
         /** Returns every known server, which may include this one. */
         Collection<Peer> getPeers();
+
+        /** Returns whether the directory has a descriptor of {@code peer} whose key is not revoked. */
+        boolean hasCurrentKey(Peer peer);
 
         /** Asks for a connection. The request lapses unless it is repeated every second. */
         void requestConnection(Peer peer, boolean urgent);
@@ -85,6 +90,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final Scheduler scheduler;
     private final Network network;
     private final RoomCompleteness completeness;
+    private final UncomparedPeers uncomparedPeers;
     private final RoomLister lister;
     private final LongestRoundTrip longestRoundTrip;
     private final TransactionBackup transactions;
@@ -93,22 +99,29 @@ public final class RoomRecovery implements RecoveryGate {
     private final Backoff relistBackoff = new Backoff(10_000, 3_600_000);
     private final long startMillis;
     private final boolean startedWithoutPeers;
+
+    /** Whether the disk may be older than its first contact with a seed, so that only a seed can name the peers. */
+    private final boolean dependsOnSeeds;
+
     private final Map<Peer, PeerComparison> comparisons = new LinkedHashMap<>();
     private final Map<Peer, Long> firstKnownMillis = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
-
-    /** The rooms that have accepted a send since the start. They stay available, as in any split. */
-    private final Set<RoomId> writtenRoomIds = new HashSet<>();
+    private final AuthoredEvents authoredEvents = new AuthoredEvents();
 
     private @Nullable DataLoss dataLoss;
     private boolean recovering;
     private boolean lossSuspected;
+    private boolean hasBundleComparison;
     private boolean waiting = true;
 
     /** Whether the wait after the start has ended. From then on a held room waits only for events of this server. */
     private boolean serving;
 
     private long lastContactMillis;
+
+    /** Until then, a peer that has sent its list may still send the descriptors of servers that the directory lacks. */
+    private long directoryDeadlineMillis = Scheduler.DISTANT_PAST;
+
     private long lastUpdateMillis;
     private long remainingWaitMillis = MAX_WAIT_MILLIS;
 
@@ -121,7 +134,11 @@ public final class RoomRecovery implements RecoveryGate {
         lastUpdateMillis = startMillis;
         dataLoss = DataLoss.readFrom(context.store());
         recovering = dataLoss != null;
-        lossSuspected = recovering;
+        uncomparedPeers = new UncomparedPeers(context, network);
+        if (recovering && !uncomparedPeers.isActive()) {
+            uncomparedPeers.startComparison();
+        }
+        lossSuspected = recovering || (uncomparedPeers.isActive() && !uncomparedPeers.hasTimedOut());
         if (dataLoss != null) {
             LOG.warn(
                     "data_directory lacks data that it once held ({}); comparing every room with other servers",
@@ -130,12 +147,17 @@ public final class RoomRecovery implements RecoveryGate {
         network.getPeers().forEach(peer -> firstKnownMillis.put(peer, Scheduler.DISTANT_PAST));
         startedWithoutPeers =
                 network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
+        dependsOnSeeds = startedWithoutPeers
+                && (lossSuspected || context.rooms().getRooms().isEmpty())
+                && !context.settings()
+                        .addresses()
+                        .containsAll(context.settings().seeds());
         completeness = new RoomCompleteness(context.rooms());
         transactions = new TransactionBackup(context);
         longestRoundTrip = new LongestRoundTrip(context.store());
         lister = new RoomLister(context);
         alarm = new Alarm(scheduler, this::updateRecovery);
-        sweep = new DirectorySweep(context, this, completeness, network);
+        sweep = new DirectorySweep(context, this, completeness, uncomparedPeers, network);
         alarm.wakeNow();
     }
 
@@ -144,25 +166,19 @@ public final class RoomRecovery implements RecoveryGate {
         if (!waiting || roomId == null) {
             return !waiting;
         }
-        return writtenRoomIds.contains(roomId)
+        return authoredEvents.containsRoom(roomId)
                 || (context.rooms().findRoom(roomId) != null
-                        && (serving || !completeness.isUncompared(roomId) || !awaitsMember(roomId))
+                        && (serving
+                                || !(completeness.isUncompared(roomId)
+                                        ? awaitsMember(roomId)
+                                        : awaitsOtherHolder(roomId)))
                         // A member that is about to connect may hold the tags of the returned events.
                         && !(completeness.wasIncomplete(roomId) && awaitsContact(scheduler.getNow()))
                         && comparisons.values().stream().noneMatch(comparison -> comparison.isRestoring(roomId)));
     }
 
     @Override
-    public CompletableFuture<Boolean> awaitReady(@Nullable RoomId roomId, long timeoutMillis) {
-        return awaitCondition(() -> isReady(roomId), timeoutMillis);
-    }
-
-    @Override
-    public CompletableFuture<Boolean> awaitRecovered(RoomId roomId, long timeoutMillis) {
-        return awaitCondition(() -> !isRecovering(roomId), timeoutMillis);
-    }
-
-    private CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis) {
+    public CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis) {
         if (condition.getAsBoolean()) {
             return CompletableFuture.completedFuture(true);
         }
@@ -173,11 +189,17 @@ public final class RoomRecovery implements RecoveryGate {
 
     /** Completes when an event authored in {@code roomId} will not needlessly fork this server's chain. */
     public CompletableFuture<Void> prepareSend(RoomId roomId) {
-        return awaitReady(roomId, Scheduler.NEVER).thenRun(() -> {
-            if (context.rooms().findRoom(roomId) != null) {
-                writtenRoomIds.add(roomId);
-            }
-        });
+        return awaitCondition(() -> isReady(roomId), Scheduler.NEVER).thenRun(() -> {});
+    }
+
+    @Override
+    public void recordAuthoredEvent(Room room, StoredEvent event) {
+        authoredEvents.recordEvent(room, event);
+    }
+
+    @Override
+    public boolean isAuthoredSinceStart(Room room, int position) {
+        return authoredEvents.containsStateEvent(room.getId(), position);
     }
 
     @Override
@@ -185,13 +207,40 @@ public final class RoomRecovery implements RecoveryGate {
         return recovering
                 && (completeness.isUncompared(roomId)
                         || completeness.isIncomplete(roomId)
-                        || (context.rooms().findRoom(roomId) == null && !hasAnyList()));
+                        || (context.rooms().findRoom(roomId) == null && awaitsPeerComparison()));
+    }
+
+    @Override
+    public boolean mayLackEvents(@Nullable RoomId roomId) {
+        return roomId == null
+                ? completeness.getIncompleteCount() > 0 || awaitsPeerComparison()
+                : completeness.isIncomplete(roomId)
+                        || (!authoredEvents.containsCreateEvent(roomId) && awaitsPeerComparison());
     }
 
     @Override
     public RecoveryStatus getStatus() {
         return new RecoveryStatus(
-                dataLoss, recovering, completeness.getUncomparedCount(), completeness.getIncompleteCount());
+                dataLoss,
+                recovering,
+                completeness.getUncomparedCount(),
+                completeness.getIncompleteCount(),
+                uncomparedPeers.streamPeers().map(Peer::getName).sorted().toList());
+    }
+
+    /** Returns the number that a bundle must repeat to show that it was written after the loss, or null if none is needed. */
+    public @Nullable Long findLossId() {
+        return uncomparedPeers.findLossId();
+    }
+
+    /** Takes a completely imported bundle of {@code peer}, with all its {@code roomIds}, in place of a list. */
+    public void recordBundleComparison(Peer peer, long lossId, Collection<RoomId> roomIds) {
+        if (Objects.equals(findLossId(), lossId)) {
+            roomIds.forEach(roomId -> completeness.recordCompared(roomId, peer));
+            uncomparedPeers.recordCompared(peer);
+            hasBundleComparison = true;
+            alarm.wakeNow();
+        }
     }
 
     @Override
@@ -206,6 +255,7 @@ public final class RoomRecovery implements RecoveryGate {
 
     /** Makes the comparison cover every server, and wait as long as it progresses, on a sign of a loss that is no proof. */
     public void suspectLoss() {
+        uncomparedPeers.startComparison();
         if (!lossSuspected) {
             lossSuspected = true;
             lastContactMillis = scheduler.getNow();
@@ -221,6 +271,7 @@ public final class RoomRecovery implements RecoveryGate {
         longestRoundTrip.recordRoundTrip(Math.min(peer.getRoundTripMillis(), MAX_ROUND_TRIP_MILLIS));
         transactions.handleConnected(connection);
         if (lossSuspected
+                || uncomparedPeers.containsPeer(peer)
                 || comparisons.containsKey(peer)
                 || sweep.hasDialed(peer)
                 || getUptimeMillis() < START_PERIOD_MILLIS
@@ -236,7 +287,7 @@ public final class RoomRecovery implements RecoveryGate {
         if (firstKnownMillis.putIfAbsent(peer, scheduler.getNow()) == null && lossSuspected && waiting) {
             lastContactMillis = scheduler.getNow();
         }
-        if ((lossSuspected || context.settings().isBehindNat()) && !sweep.hasDialed(peer)) {
+        if ((uncomparedPeers.containsPeer(peer) || context.settings().isBehindNat()) && !sweep.hasDialed(peer)) {
             sweep.resumeSweep();
         }
     }
@@ -258,6 +309,10 @@ public final class RoomRecovery implements RecoveryGate {
             case RoomList page -> {
                 if (page.knownForMillis() > getUptimeMillis() && startedWithoutPeers && !hasAnyList()) {
                     suspectLoss();
+                }
+                if (!hasListed(peer)) {
+                    directoryDeadlineMillis =
+                            Math.max(directoryDeadlineMillis, scheduler.getNow() + getContactTimeoutMillis(peer));
                 }
                 alarm.wakeNow();
                 yield openComparison(peer).handleRoomList(connection, page);
@@ -286,8 +341,12 @@ public final class RoomRecovery implements RecoveryGate {
     /** Records the proven loss of {@code eventId}, and fetches it. */
     void restoreRoom(Connection connection, RoomId roomId, EventId eventId) {
         completeness.recordMissingEvent(roomId, eventId);
-        network.fetchRoom(connection, roomId, eventId);
+        fetchEvent(connection, roomId, eventId);
         recordLoss(connection.getPeer());
+    }
+
+    void fetchEvent(Connection connection, RoomId roomId, EventId eventId) {
+        network.fetchRoom(connection, roomId, eventId);
     }
 
     void recordLoss(Peer holder) {
@@ -300,9 +359,10 @@ public final class RoomRecovery implements RecoveryGate {
                     ? dataLoss
                     : new DataLoss(DataLoss.Cause.MISSING_OWN_EVENTS, scheduler.getWallMillis());
             dataLoss.writeTo(context.store());
-        }
-        if (!lossSuspected || !waiting) {
             suspectLoss();
+        } else if (!waiting) {
+            sweep.resumeSweep();
+            alarm.wakeNow();
         }
     }
 
@@ -323,7 +383,8 @@ public final class RoomRecovery implements RecoveryGate {
         if (lossSuspected && waiting && !comparisons.containsKey(peer)) {
             lastContactMillis = scheduler.getNow();
         }
-        return comparisons.computeIfAbsent(peer, _ -> new PeerComparison(context, this, completeness, peer));
+        return comparisons.computeIfAbsent(
+                peer, _ -> new PeerComparison(context, this, completeness, uncomparedPeers, peer));
     }
 
     private void updateRecovery() {
@@ -339,13 +400,13 @@ public final class RoomRecovery implements RecoveryGate {
                         || awaitsFarPeer(now)
                         || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
         serving |= !waiting;
-        if (recovering && !waiting) {
-            repeatComparisons(now);
-        }
-        if (recovering && !waiting && isComplete()) {
-            LOG.info("recovery finished: every shared room has been compared with another member");
-            recovering = false;
-            DataLoss.deleteFrom(context.store());
+        if (uncomparedPeers.isActive()) {
+            recordComparedPeers();
+            if (!waiting) {
+                repeatComparisons(now);
+                finishIfComplete();
+            }
+            alarm.wakeAt(now < directoryDeadlineMillis ? directoryDeadlineMillis : now + UNCOMPARED_PEER_POLL_MILLIS);
         }
         if (waiting
                 || comparisons.values().stream().anyMatch(PeerComparison::isActive)
@@ -355,7 +416,19 @@ public final class RoomRecovery implements RecoveryGate {
         releaseWaiters(now);
     }
 
-    /** A member's list may have lacked a room because that member was recovering too. */
+    private void recordComparedPeers() {
+        comparisons.forEach((peer, comparison) -> {
+            if (comparison.isComplete()) {
+                uncomparedPeers.recordCompared(peer);
+            }
+        });
+        uncomparedPeers.saveIfDue();
+    }
+
+    /**
+     * A member's list may have lacked a room because that member was recovering too. A peer may have listed events that it no
+     * longer serves, because it has since learned of this server's removal.
+     */
     private void repeatComparisons(long now) {
         if (now >= relistBackoff.getEndMillis()) {
             relistBackoff.recordFailure(now);
@@ -363,7 +436,9 @@ public final class RoomRecovery implements RecoveryGate {
             Set<String> memberNames =
                     completeness.streamUncomparedMembers().flatMap(Set::stream).collect(Collectors.toSet());
             comparisons.forEach((peer, comparison) -> {
-                if (memberNames.contains(peer.getName())) {
+                if (uncomparedPeers.containsPeer(peer)) {
+                    comparison.restartIfStalled();
+                } else if (recovering && memberNames.contains(peer.getName())) {
                     comparison.requestList();
                 }
             });
@@ -371,9 +446,49 @@ public final class RoomRecovery implements RecoveryGate {
         alarm.wakeAt(relistBackoff.getEndMillis());
     }
 
-    private boolean isComplete() {
-        return completeness.getUncomparedCount() + completeness.getIncompleteCount() == 0
-                && (hasAnyList() || startedWithoutPeers);
+    private void finishIfComplete() {
+        if (recovering
+                && completeness.getUncomparedCount() + completeness.getIncompleteCount() == 0
+                && !awaitsPeerComparison()) {
+            LOG.info(
+                    "recovery finished: every shared room has been compared with another member. Servers that did not complete the comparison: {}",
+                    getStatus().uncomparedServerNames());
+            recovering = false;
+            DataLoss.deleteFrom(context.store());
+        }
+        if (!recovering && !hasUncomparedPeer()) {
+            uncomparedPeers.finishComparison();
+        }
+    }
+
+    private boolean awaitsPeerComparison() {
+        return !uncomparedPeers.hasTimedOut() && hasUncomparedPeer();
+    }
+
+    private boolean hasUncomparedPeer() {
+        return (dependsOnSeeds && !hasBundleComparison && !hasAnyList())
+                || (uncomparedPeers.isActive()
+                        && (scheduler.getNow() < directoryDeadlineMillis
+                                || uncomparedPeers.streamPeers().findAny().isPresent()));
+    }
+
+    /**
+     * After a loss, the stored members may be outdated, and a member that has confirmed the room may be as stale as this
+     * server. So the room also waits for the other peers, while they respond.
+     */
+    private boolean awaitsOtherHolder(RoomId roomId) {
+        if (!lossSuspected) {
+            return false;
+        }
+        long now = scheduler.getNow();
+        boolean awaitsNonMembers = getUptimeMillis() < START_PERIOD_MILLIS;
+        RoomServers members = requireNonNull(context.rooms().findRoom(roomId)).getServers();
+        Predicate<Peer> isRelevant = peer -> awaitsNonMembers || members.isJoined(peer.getName());
+        return (awaitsNonMembers && now < lastContactMillis + CONTACT_TIMEOUT_MILLIS)
+                || streamConnectingPeers(now).anyMatch(isRelevant)
+                || comparisons.entrySet().stream()
+                        .anyMatch(entry -> isRelevant.test(entry.getKey())
+                                && entry.getValue().isProgressingFor(roomId, now));
     }
 
     /** Without a suspected loss the stored members are trusted, so a slow or hostile non-member delays no room. */

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its configuration, clock and disk, and the process that runs on it. Settings apply at the next start. */
@@ -190,6 +191,12 @@ public final class SimulatedServer {
         requireStopped();
         store = snapshot.store.copy();
         simulation.checker.recordDiskLoss(this);
+    }
+
+    /** Restores a snapshot as {@code weft restore} does, so that the server knows of the loss. */
+    public void restoreBackup(Snapshot snapshot) {
+        restoreDisk(snapshot);
+        new DataLoss(DataLoss.Cause.RESTORED_BACKUP, simulation.getNowMillis()).writeTo(store);
     }
 
     public void wipeDisk() {

@@ -130,6 +130,9 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                     .whenComplete((result, failure) -> {
                         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
                         if (cause == null) {
+                            process.getNode()
+                                    .getRecovery()
+                                    .recordAuthoredEvent(result.room, result.room.getEvent(result.position));
                             process.runAfterSync(() -> {
                                 simulation.checker.recordConfirmation(process, result.room, result.position);
                                 response.complete(result);

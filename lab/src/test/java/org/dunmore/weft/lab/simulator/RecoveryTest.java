@@ -102,7 +102,8 @@ class RecoveryTest {
         fixture.restartServer(1, _ -> {});
 
         assertThat(awaitReady(fixture.simulation())).isLessThan(300);
-        assertThat(getRecovery(fixture.simulation()).getStatus()).isEqualTo(new RecoveryStatus(null, false, 0, 0));
+        assertThat(getRecovery(fixture.simulation()).getStatus())
+                .isEqualTo(new RecoveryStatus(null, false, 0, 0, List.of()));
     }
 
     @Test

@@ -96,7 +96,8 @@ public record ServerStatus(
                 loss == null ? null : loss.wallMillis(),
                 status.recovering(),
                 status.uncomparedRoomCount(),
-                status.incompleteRoomCount());
+                status.incompleteRoomCount(),
+                status.uncomparedServerNames());
     }
 
     private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, Node node) {
@@ -132,7 +133,8 @@ public record ServerStatus(
             @Nullable Long detectedMs,
             boolean recovering,
             int uncomparedRooms,
-            int incompleteRooms) {}
+            int incompleteRooms,
+            List<String> uncomparedServers) {}
 
     /** Another server of the federation. */
     public record PeerRow(

@@ -103,6 +103,14 @@ final class StatusSummary {
 
     private void addRecoveryLine() {
         RecoveryRow recovery = status.recovery();
+        List<String> serverNames = recovery.uncomparedServers();
+        if (!serverNames.isEmpty()) {
+            addLine(
+                    "note",
+                    "{} may hold events that this server has lost, first {}. Restore contact, or revoke a server that is gone.",
+                    Html.formatCount(serverNames.size(), "server"),
+                    serverNames.getFirst());
+        }
         if (recovery.dataLoss() == null) {
             return;
         }

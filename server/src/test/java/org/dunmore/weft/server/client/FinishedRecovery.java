@@ -1,6 +1,8 @@
 package org.dunmore.weft.server.client;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -11,8 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** The recovery of a server that has lost nothing. */
 public final class FinishedRecovery implements RecoveryGate {
     @Override
-    public CompletableFuture<Boolean> awaitRecovered(RoomId roomId, long timeoutMillis) {
-        return CompletableFuture.completedFuture(true);
+    public boolean mayLackEvents(@Nullable RoomId roomId) {
+        return false;
+    }
+
+    @Override
+    public void recordAuthoredEvent(Room room, StoredEvent event) {}
+
+    @Override
+    public boolean isAuthoredSinceStart(Room room, int position) {
+        return false;
     }
 
     @Override
@@ -29,8 +39,8 @@ public final class FinishedRecovery implements RecoveryGate {
     }
 
     @Override
-    public CompletableFuture<Boolean> awaitReady(@Nullable RoomId roomId, long timeoutMillis) {
-        return CompletableFuture.completedFuture(true);
+    public CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis) {
+        return CompletableFuture.completedFuture(condition.getAsBoolean());
     }
 
     @Override
@@ -40,6 +50,6 @@ public final class FinishedRecovery implements RecoveryGate {
 
     @Override
     public RecoveryStatus getStatus() {
-        return new RecoveryStatus(null, false, 0, 0);
+        return new RecoveryStatus(null, false, 0, 0, List.of());
     }
 }

@@ -3,11 +3,12 @@ package org.dunmore.weft.server.client.room;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -32,64 +33,72 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     private static final String ANONYMOUS_USER_ID = "";
     private static final int MAX_WAITING_REQUESTS_PER_USER = 256;
 
+    // The segments of /_matrix/API/VERSION/ENDPOINT.
+    private static final int API_INDEX = 2;
+    private static final int ENDPOINT_INDEX = 4;
+
+    /** The endpoints whose responses depend on no stored room. Any other endpoint waits. */
+    private static final Set<String> INDEPENDENT_ENDPOINTS = Set.of(
+            "account",
+            "capabilities",
+            "createRoom",
+            "delete_devices",
+            "devices",
+            "joins",
+            "keys",
+            "login",
+            "logout",
+            "pushers",
+            "pushrules",
+            "room_keys",
+            "servers",
+            "thirdparty",
+            "user",
+            "voip");
+
+    /** The waiting endpoints that take requests without an access token. */
+    private static final Set<String> PUBLIC_ENDPOINTS = Set.of("directory", "publicRooms", "register");
+
     private final ServerContext context;
     private final RecoveryGate recovery;
     private final SessionRouter routes;
-    private final long startWallMillis;
     private final Map<String, Integer> waitingCounts = new HashMap<>();
 
     public CatchUpInterceptor(ServerContext context, SessionRouter routes) {
         this.context = context;
         this.routes = routes;
         recovery = context.gateway().getRecovery();
-        startWallMillis = context.time().getWallMillis();
     }
 
     @Override
     public CompletableFuture<Response> interceptRequest(Request request, Router.AsyncHandler handler) {
-        boolean ready = recovery.isReady(null);
-        boolean recovering = recovery.getStatus().recovering();
-        if (ready && !recovering) {
+        if ((recovery.isReady(null) && !recovery.mayLackEvents(null)) || isIndependent(request)) {
             return handler.handleRequest(request);
-        }
-        if (!ready && recovering && isEndpoint(request, "register")) {
-            // Only the rooms' history shows that a name belongs to a user whose account was lost.
-            return awaitReady(null, ANONYMOUS_USER_ID).thenCompose(_ -> handler.handleRequest(request));
         }
         RoomId roomId = findRoomId(request);
-        if (roomId == null && !dependsOnAllRooms(request)) {
-            return handler.handleRequest(request);
-        }
-        String userId = routes.authenticateRequest(request).userId();
-        return awaitReady(roomId, userId)
+        String userId = identifyUser(request);
+        boolean held = roomId != null && context.rooms().findRoom(roomId) != null;
+        return awaitCondition(
+                        userId, () -> recovery.isReady(roomId), held ? HELD_ROOM_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS)
                 .thenCompose(_ -> handler.handleRequest(request))
                 .exceptionallyCompose(failure -> {
-                    boolean denied = ClientErrors.mapException(Objects.requireNonNullElse(failure.getCause(), failure))
-                                    instanceof MatrixException error
-                            && (error.getErrorCode().equals("M_FORBIDDEN")
-                                    || error.getErrorCode().equals("M_NOT_FOUND"));
-                    return denied && roomId != null && mayLackJoin(roomId, userId)
-                            ? awaitCondition(userId, () -> recovery.awaitRecovered(roomId, WAIT_TIMEOUT_MILLIS))
-                                    .thenCompose(_ -> handler.handleRequest(request))
-                            : CompletableFuture.failedFuture(failure);
+                    BooleanSupplier isFinal = () -> !mayResultFromLoss(request, roomId, userId, failure);
+                    return isFinal.getAsBoolean()
+                            ? CompletableFuture.failedFuture(failure)
+                            : awaitCondition(userId, isFinal, WAIT_TIMEOUT_MILLIS)
+                                    .thenCompose(_ -> interceptRequest(request, handler));
                 });
     }
 
-    private CompletableFuture<Void> awaitReady(@Nullable RoomId roomId, String userId) {
-        boolean held = roomId != null && context.rooms().findRoom(roomId) != null;
-        long timeoutMillis = held ? HELD_ROOM_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS;
-        return recovery.isReady(roomId)
-                ? CompletableFuture.completedFuture(null)
-                : awaitCondition(userId, () -> recovery.awaitReady(roomId, timeoutMillis));
-    }
-
-    private CompletableFuture<Void> awaitCondition(String userId, Supplier<CompletableFuture<Boolean>> condition) {
+    private CompletableFuture<Void> awaitCondition(String userId, BooleanSupplier condition, long timeoutMillis) {
+        if (condition.getAsBoolean()) {
+            return CompletableFuture.completedFuture(null);
+        }
         if (waitingCounts.getOrDefault(userId, 0) >= MAX_WAITING_REQUESTS_PER_USER) {
             throw createCatchingUpError();
         }
         waitingCounts.merge(userId, 1, Integer::sum);
-        return condition
-                .get()
+        return recovery.awaitCondition(condition, timeoutMillis)
                 .thenAcceptAsync(
                         ready -> {
                             waitingCounts.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1);
@@ -100,44 +109,77 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                         context.eventLoop());
     }
 
-    private boolean mayLackJoin(RoomId roomId, String userId) {
+    /** Returns whether {@code failure} is a 403 or 404 that events which another server may still return could prevent. */
+    private boolean mayResultFromLoss(Request request, @Nullable RoomId roomId, String userId, Throwable failure) {
+        String errorCode = ClientErrors.mapException(Objects.requireNonNullElse(failure.getCause(), failure))
+                        instanceof MatrixException error
+                ? error.getErrorCode()
+                : "";
+        boolean forbidden = errorCode.equals("M_FORBIDDEN");
+        if (!(forbidden || errorCode.equals("M_NOT_FOUND")) || !recovery.mayLackEvents(roomId)) {
+            return false;
+        }
+        String endpoint = getSegment(request, ENDPOINT_INDEX);
+        if (roomId == null) {
+            return endpoint.equals("media") || (endpoint.equals("directory") && forbidden);
+        }
         Room room = context.rooms().findRoom(roomId);
-        return recovery.isRecovering(roomId)
-                && (room == null || !(RoomAccess.isJoined(room, userId) || hasNewMembership(room, userId)));
+        if (endpoint.equals("join") || getSegment(request, ENDPOINT_INDEX + 2).equals("join")) {
+            // Unless this server is in the room, another server has refused the join.
+            return room != null && room.getServers().isJoined(context.serverName()) && recovery.isRecovering(roomId);
+        }
+        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        if (room == null || member == null || (!forbidden && request.findPathParameter("eventId") != null)) {
+            return true;
+        }
+        return member.getMembership() == Membership.JOIN
+                ? recovery.isRecovering(roomId)
+                : !recovery.isAuthoredSinceStart(room, member.getPosition());
     }
 
-    /** Returns whether this server wrote the user's member event since its start, and so after any lost join. */
-    private boolean hasNewMembership(Room room, String userId) {
-        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        return event != null
-                && Identifiers.isUserOfServer(event.getSender(), context.serverName())
-                && event.getTimestamp() >= startWallMillis
-                && event.getTimestamp() <= context.time().getWallMillis();
+    private String identifyUser(Request request) {
+        try {
+            return routes.authenticateRequest(request).userId();
+        } catch (MatrixException e) {
+            if (PUBLIC_ENDPOINTS.contains(getSegment(request, ENDPOINT_INDEX))) {
+                return ANONYMOUS_USER_ID;
+            }
+            throw e;
+        }
     }
 
-    /** Returns null also for a malformed ID, which the handler refuses. */
+    /** Returns null also for an alias, and for a malformed ID, which the handler refuses. */
     private static @Nullable RoomId findRoomId(Request request) {
         String text = request.findPathParameter("roomId");
         try {
-            return text == null || !request.getRawPath().contains("/rooms/") ? null : RoomId.parse(text);
+            return text == null ? null : RoomId.parse(text);
         } catch (MalformedDataException e) {
             return null;
         }
     }
 
-    /** An incremental sync does not: it reports each room when that returns. */
-    private static boolean dependsOnAllRooms(Request request) {
-        return isEndpoint(request, "joined_rooms")
-                || isEndpoint(request, "search")
-                || isEndpoint(request, "user_directory")
-                || (isEndpoint(request, "sync") && request.findQueryParameter("since") == null)
-                || (isEndpoint(request, "profile") && request.getMethod().equals("PUT"));
+    private static boolean isIndependent(Request request) {
+        if (!getSegment(request, API_INDEX).equals("client")) {
+            return true;
+        }
+        String endpoint = getSegment(request, ENDPOINT_INDEX);
+        return switch (endpoint) {
+            // The list of versions.
+            case "" -> true;
+            // An incremental sync reports each room when that returns.
+            case "sync" ->
+                !Objects.requireNonNullElse(request.findQueryParameter("since"), "")
+                        .isEmpty();
+            case "profile" -> request.getMethod().equals("GET");
+            case "media" -> getSegment(request, ENDPOINT_INDEX + 1).equals("config");
+            default -> INDEPENDENT_ENDPOINTS.contains(endpoint);
+        };
     }
 
-    /** Returns whether {@code name} is the path segment after {@code /_matrix/client/VERSION}. */
-    private static boolean isEndpoint(Request request, String name) {
+    /** Returns an empty string if the path has no segment at {@code index}. */
+    private static String getSegment(Request request, int index) {
         String[] segments = request.getRawPath().split("/", -1);
-        return segments.length > 4 && segments[4].equals(name);
+        return index < segments.length ? segments[index] : "";
     }
 
     private static MatrixException createCatchingUpError() {

@@ -54,6 +54,7 @@ public final class CreateRoomEndpoint {
         // No peer can hold a chain of a new room, so there is no need for prepareSend.
         Room room =
                 context.rooms().createRoom(session.userId(), events.getFirst().content());
+        context.gateway().getRecovery().recordAuthoredEvent(room, room.getEvent(0));
         events.subList(1, events.size()).forEach(event -> context.rooms().authorEvent(room, event));
         if (alias != null) {
             aliases.storeAlias(alias, room.getId(), session.userId());

@@ -88,7 +88,9 @@ public final class RoomAccess {
     public StoredEvent authorEvent(
             Room room, String sender, String type, @Nullable String stateKey, ObjectNode content) {
         try {
-            return context.rooms().authorEvent(room, createBody(sender, type, stateKey, content));
+            StoredEvent event = context.rooms().authorEvent(room, createBody(sender, type, stateKey, content));
+            context.gateway().getRecovery().recordAuthoredEvent(room, event);
+            return event;
         } catch (UnauthorizedException e) {
             // The broken rule may describe the room, such as by naming a creator.
             boolean isOwnMembership = type.equals(EventTypes.MEMBER) && sender.equals(stateKey);

@@ -82,12 +82,12 @@ public final class SendEndpoints {
             if (position >= 0) {
                 return createResponse(room.getEvent(position));
             }
-            routes.admitWrite(session);
-            JsonFields content = contentParser.get();
-            if (type.equals(EventTypes.REDACTION)) {
-                requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
-            }
             StoredEvent event = transactions.runTransaction(room, transaction, request.getBody(), () -> {
+                routes.admitWrite(session);
+                JsonFields content = contentParser.get();
+                if (type.equals(EventTypes.REDACTION)) {
+                    requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
+                }
                 RelationRules.validateRelation(views.apply(room), session.userId(), type, content.object());
                 return rooms.authorEvent(room, session.userId(), type, null, content.object());
             });
