@@ -44,7 +44,12 @@ final class TransactionBackup {
     private static final int NEAR_HOLDER_COUNT = 2;
     private static final long RETRY_MILLIS = 1000;
 
+    /** Tags have no receipt. One counts as delivered if its holder is heard this long after it was sent. */
+    private static final long DELIVERY_MILLIS = 10_000;
+
     private record Tag(Room room, long maskedKey, long maskedEvent) {}
+
+    private record SentTag(Tag tag, long sentMillis) {}
 
     private final NodeContext context;
     private final TagArchive archive;
@@ -53,6 +58,10 @@ final class TransactionBackup {
     private final TokenBucket budget = new TokenBucket(TAGS_PER_SECOND, BURST_TAG_COUNT);
     private final ArrayDeque<Tag> waitingTags = new ArrayDeque<>();
     private final List<Connection> connections = new ArrayList<>();
+
+    /** The newest {@link #MAX_WAITING_TAGS} of each connection. */
+    private final Map<Connection, ArrayDeque<SentTag>> sentTags = new LinkedHashMap<>();
+
     private boolean sendScheduled;
     private boolean hasRecoveredTags;
 
@@ -151,6 +160,7 @@ final class TransactionBackup {
 
     private void sendWaitingTags() {
         long now = context.scheduler().getNow();
+        requeueUndeliveredTags();
         if (budget.getAvailableMillis(now) > now) {
             retryAlarm.wakeAfter(RETRY_MILLIS);
         } else {
@@ -163,6 +173,7 @@ final class TransactionBackup {
                         target -> batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
                                 .writeLong(tag.maskedKey)
                                 .writeLong(tag.maskedEvent));
+                targets.forEach(target -> recordSentTag(target, new SentTag(tag, now)));
                 return !targets.isEmpty()
                         || tag.room.getServers().getJoinedServers().size() <= 1;
             });
@@ -173,6 +184,28 @@ final class TransactionBackup {
         while (waitingTags.size() > MAX_WAITING_TAGS) {
             waitingTags.remove();
         }
+    }
+
+    private void recordSentTag(Connection connection, SentTag sent) {
+        ArrayDeque<SentTag> tags = sentTags.computeIfAbsent(connection, _ -> new ArrayDeque<>());
+        tags.add(sent);
+        if (tags.size() > MAX_WAITING_TAGS) {
+            tags.remove();
+        }
+    }
+
+    /** A connection takes messages for some seconds after a cut. */
+    private void requeueUndeliveredTags() {
+        sentTags.entrySet().removeIf(entry -> {
+            Connection connection = entry.getKey();
+            if (connection.isOpen()) {
+                return false;
+            }
+            entry.getValue().reversed().stream()
+                    .takeWhile(sent -> !connection.wasHeardSince(sent.sentMillis + DELIVERY_MILLIS))
+                    .forEach(sent -> waitingTags.addFirst(sent.tag));
+            return true;
+        });
     }
 
     /** Among equally near members the busiest connections come first, since they most likely carry the event too. */

@@ -106,6 +106,7 @@ final class UncomparedPeers {
             ByteWriter value = new ByteWriter().writeLong(lossId).writeLong(now - startMillis);
             comparedNameHashes.forEach(value::writeLong);
             context.store().put(KEY, value.toByteArray());
+            context.scheduler().runAfterSync(() -> {});
         }
     }
 }

@@ -28,6 +28,7 @@ final class FakeGateway implements RoomGateway {
     /** The real gateway hides the invites to a room that has a joined local user. */
     boolean hidesInvites;
 
+    RecoveryGate recovery = new FinishedRecovery();
     int pendingEventCount;
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
@@ -39,7 +40,7 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public RecoveryGate getRecovery() {
-        return new FinishedRecovery();
+        return recovery;
     }
 
     @Override

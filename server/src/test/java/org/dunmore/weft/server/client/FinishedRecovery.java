@@ -11,7 +11,7 @@ import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The recovery of a server that has lost nothing. */
-public final class FinishedRecovery implements RecoveryGate {
+public class FinishedRecovery implements RecoveryGate {
     @Override
     public boolean mayLackEvents(@Nullable RoomId roomId) {
         return false;
