@@ -2,11 +2,18 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.auth.StateChangeParser;
+import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -25,6 +32,11 @@ public final class RoomServers {
     private RoomState countedState = RoomState.EMPTY;
     private int countedFrontier = StateGraph.EMPTY_FRONTIER;
     private int version;
+
+    /** Those of {@link #countedState}, or null until they are needed. */
+    private @Nullable Set<String> lastServers;
+
+    private @Nullable StateChange create;
 
     RoomServers(Room room) {
         this.room = room;
@@ -47,16 +59,38 @@ public final class RoomServers {
         return joinedCounts.containsKey(serverName);
     }
 
+    /**
+     * Returns the servers that admit joins and take departed servers' events, ascending: those with a joined user, or
+     * else the {@link LastServers}.
+     */
+    public Set<String> getAdmittingServers() {
+        Set<String> joinedServers = getJoinedServers();
+        if (!joinedServers.isEmpty()) {
+            return joinedServers;
+        }
+        if (lastServers == null) {
+            lastServers = LastServers.findLastServers(room, countedState);
+        }
+        return lastServers;
+    }
+
+    /** Returns false if {@code m.federate} confines the room to another server than {@code serverName}. Requires an event. */
+    public boolean isFederatedWith(String serverName) {
+        if (create == null) {
+            create = new StateChangeParser(new StateKeyTable())
+                    .parseCreate(room.getEvent(0).getBody());
+        }
+        return create.kind() != StateChange.Kind.UNFEDERATED_CREATE
+                || Identifiers.isUserOfServer(create.sender().stateKey(), serverName);
+    }
+
     /** Returns the position of the latest event that ended a join of a user of {@code serverName}, or -1. */
     public int findRemovalPosition(String serverName) {
-        int[] removalPosition = {-1};
-        room.getCurrentState().forEach(event -> {
-            if (event.getType().equals(EventTypes.MEMBER)
-                    && Identifiers.getServerName(event.getStateKey()).equals(serverName)) {
-                removalPosition[0] = Math.max(removalPosition[0], findEndOfJoin(event));
-            }
-        });
-        return removalPosition[0];
+        return listEndsOfJoins(room.getCurrentState(), userId -> Identifiers.isUserOfServer(userId, serverName))
+                .stream()
+                .mapToInt(StateEvent::getPosition)
+                .max()
+                .orElse(-1);
     }
 
     /** Returns whether {@code event} is a leave or ban of a server that was not joined at the last count. It resolves no state. */
@@ -81,20 +115,19 @@ public final class RoomServers {
         return joined[0];
     }
 
-    private int findEndOfJoin(StateEvent memberEvent) {
-        StateEvent event = memberEvent;
-        while (true) {
-            StateEvent replaced = room.getState(
-                            room.getEvent(event.getPosition()).getFrontierBefore())
-                    .get(EventTypes.MEMBER, event.getStateKey());
-            if (replaced == null) {
-                return -1;
+    /** Returns, for each selected user, the latest event in the lineage of {@code state} that replaced a join. */
+    static List<StateEvent> listEndsOfJoins(RoomState state, Predicate<String> selectsUser) {
+        List<StateEvent> ends = new ArrayList<>();
+        state.forEach(current -> {
+            if (current.getType().equals(EventTypes.MEMBER) && selectsUser.test(current.getStateKey())) {
+                Stream.iterate(current, event -> event.getReplacedEvent() != null, StateEvent::getReplacedEvent)
+                        .filter(event ->
+                                requireNonNull(event.getReplacedEvent()).getMembership() == Membership.JOIN)
+                        .findFirst()
+                        .ifPresent(ends::add);
             }
-            if (replaced.getMembership() == Membership.JOIN) {
-                return event.getPosition();
-            }
-            event = replaced;
-        }
+        });
+        return ends;
     }
 
     private void updateCounts() {
@@ -107,6 +140,7 @@ public final class RoomServers {
             countMember(newEvent, 1);
         });
         countedState = state;
+        lastServers = null;
         countedFrontier = room.getCurrentFrontier();
     }
 

@@ -25,6 +25,12 @@ public final class RequestLimit {
         return 2 * 1000L * LONG_ROUND_TRIP_WEIGHT * (tipCount / TIPS_PER_REQUEST) / REQUESTS_PER_SECOND;
     }
 
+    /** Returns a budget for the requests that users cause: half of what a peer admits over a long round trip. */
+    public static TokenBucket createSenderBudget() {
+        return new TokenBucket(
+                REQUESTS_PER_SECOND / (2.0 * LONG_ROUND_TRIP_WEIGHT), REQUEST_BURST / (2.0 * LONG_ROUND_TRIP_WEIGHT));
+    }
+
     /** Counts {@code message}, and returns false if the peer has exceeded the limit. An honest peer can have dozens of offers, so those count only {@code onProbation}. */
     public boolean admitMessage(RoomMessage message, boolean longRoundTrip, boolean onProbation, long now) {
         int requestCount = switch (message) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,11 +27,16 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.reconcile.Subscription;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a room's history from one candidate server after another, so that a local user can join. */
 public final class JoinFetcher {
     private static final int MAX_CANDIDATES = 24;
+
+    /** The further candidates that former members name, directly or in their copies of the room. */
+    private static final int MAX_REFERRED_CANDIDATES = 32;
+
     private static final int MAX_WAITING_JOINS = 4096;
 
     /** The history that a server stores to decline an invite: about 250 KB of ordinary messages. */
@@ -139,6 +145,12 @@ public final class JoinFetcher {
         /** The peers whose last answer was that they lack the room or may not serve it. */
         private final Set<Peer> refusingPeers = new HashSet<>();
 
+        /** The servers that admit joins according to a former member. */
+        private final Set<Peer> referredPeers = new HashSet<>();
+
+        /** The same request again, before this one asked any server. They share a failure, so retries do not queue. */
+        private List<Join> duplicates = List.of();
+
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
         private boolean anyUnreachable;
         private boolean anyForbidden;
@@ -170,9 +182,19 @@ public final class JoinFetcher {
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
                 context.scheduler().scheduleAction(now + POLL_MILLIS, this::startJoin);
             } else {
+                duplicates = requireNonNull(joinsByRoom.get(roomId)).stream()
+                        .skip(1)
+                        .filter(this::isSameRequest)
+                        .toList();
                 collectCandidates();
                 tryNextCandidate();
             }
+        }
+
+        private boolean isSameRequest(Join other) {
+            return other.userId.equals(userId)
+                    && other.candidateServers.equals(candidateServers)
+                    && other.maxEventCount == maxEventCount;
         }
 
         private void collectCandidates() {
@@ -183,7 +205,7 @@ public final class JoinFetcher {
                     .filter(Objects::nonNull)
                     .forEach(ordered::add);
             anyUnreachable = ordered.size() < new HashSet<>(candidateServers).size();
-            ordered.addAll(replica == null ? List.of() : replica.getMembers());
+            ordered.addAll(replica == null ? List.of() : replica.listAdmittingPeers());
             peers.getConnections().forEach(connection -> ordered.add(connection.getPeer()));
             ordered.removeIf(peer -> peer.getName().equals(context.getServerName()));
             ordered.stream().limit(MAX_CANDIDATES).forEach(candidates::add);
@@ -208,9 +230,9 @@ public final class JoinFetcher {
             } else if (anyForbidden) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
-            } else if (isEmptyLocalRoom()) {
+            } else if (isLastServer()) {
                 finishJoin(null);
-            } else if (anyUnreachable) {
+            } else if (anyUnreachable || !referredPeers.isEmpty()) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.UNREACHABLE, "no server of room " + roomId + " is reachable"));
             } else {
@@ -224,25 +246,51 @@ public final class JoinFetcher {
                     || unreachedPeers.stream().anyMatch(peer -> peer.getLastReachedMillis() >= requestMillis);
             return !unreachedPeers.isEmpty()
                     && !forbiddenByNamedServer
-                    && !isEmptyLocalRoom()
+                    && !isLastServer()
                     && context.scheduler().getNow() - progressMillis
                             < (anyAnswered ? SLOW_SOURCE_TIMEOUT_MILLIS : SILENT_SOURCE_TIMEOUT_MILLIS);
         }
 
         /** Remembers {@code peer} for a retry, unless it is a candidate only because it happened to be connected. */
         private void recordUnreached(Peer peer) {
-            RoomReplica replica = replicator.findReplica(roomId);
-            if (listNamedPeers().anyMatch(peer::equals) || (replica != null && replica.isMember(peer.getName()))) {
+            if (listNamedPeers().anyMatch(peer::equals)
+                    || referredPeers.contains(peer)
+                    || getAdmittingServers().contains(peer.getName())) {
                 unreachedPeers.add(peer);
             }
         }
 
-        /** A room that every user has left can be joined from the local history. */
-        private boolean isEmptyLocalRoom() {
+        private Set<String> getAdmittingServers() {
             Room room = context.rooms().findRoom(roomId);
-            return room != null
-                    && context.rooms().findOwnOrigin(room) != null
-                    && room.getServers().getJoinedServers().isEmpty();
+            return room == null ? Set.of() : room.getServers().getAdmittingServers();
+        }
+
+        /** The last server of an empty room is told of every later join, so it can join from its own copy. */
+        private boolean isLastServer() {
+            return getAdmittingServers().contains(context.getServerName());
+        }
+
+        /** Queues and dials the first untried servers among {@code serverNames}. */
+        private void addReferrals(Collection<String> serverNames) {
+            List<String> otherNames = serverNames.stream()
+                    .filter(name -> !name.equals(context.getServerName()))
+                    .toList();
+            List<Peer> referred = otherNames.stream()
+                    .map(peers.getDirectory()::findPeer)
+                    .filter(Objects::nonNull)
+                    .toList();
+            anyUnreachable |= referred.size() < otherNames.size();
+            referred.stream()
+                    .filter(peer -> !triedPeers.contains(peer) && !referredPeers.contains(peer))
+                    .limit(Math.min(StreamStatus.MAX_REFERRALS, MAX_REFERRED_CANDIDATES - referredPeers.size()))
+                    .toList()
+                    .forEach(peer -> {
+                        referredPeers.add(peer);
+                        peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED);
+                        if (!candidates.contains(peer)) {
+                            candidates.add(peer);
+                        }
+                    });
         }
 
         private void awaitConnection(Peer peer, long startMillis) {
@@ -272,19 +320,22 @@ public final class JoinFetcher {
                         refusingPeers.add(peer);
                     }
                     forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
-                    handleStatus(status);
+                    if (status == Status.UNKNOWN_ROOM) {
+                        addReferrals(link.getState().getReferrals());
+                    }
+                    handleStatus(peer, status);
                 });
                 scheduleCheck(new Attempt(link, attemptNumber, startLength, now));
             } else if (!peer.isConnected() && timedOutPeers.contains(peer)) {
                 recordUnreached(peer);
-                handleStatus(null);
+                handleStatus(peer, null);
             } else if (now - startMillis
                     > (peer.isUnreachable()
                             ? UNREACHABLE_TIMEOUT_MILLIS + 3L * peer.getRoundTripMillis()
                             : CONNECT_TIMEOUT_MILLIS)) {
                 requireNonNull(joinsByRoom.get(roomId)).forEach(join -> join.timedOutPeers.add(peer));
                 recordUnreached(peer);
-                handleStatus(null);
+                handleStatus(peer, null);
             } else {
                 peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED);
                 context.scheduler().scheduleAction(now + POLL_MILLIS, () -> awaitConnection(peer, startMillis));
@@ -377,13 +428,29 @@ public final class JoinFetcher {
             return room == null ? 0 : room.getLength();
         }
 
-        private void handleStatus(@Nullable Status status) {
+        private void handleStatus(Peer source, @Nullable Status status) {
             attemptNumber++;
             anyUnreachable |= status == null;
             anyForbidden |= status == Status.FORBIDDEN;
             // Continues from a timer, because the callers of the future append events.
-            boolean fetched = status == Status.CAUGHT_UP && context.rooms().findRoom(roomId) != null;
-            context.scheduler().scheduleAction(0, fetched ? () -> finishJoin(null) : this::tryNextCandidate);
+            context.scheduler()
+                    .scheduleAction(0, status == Status.CAUGHT_UP ? () -> checkSource(source) : this::tryNextCandidate);
+        }
+
+        /**
+         * Ends the search if the history from {@code source} is current. It is not if the source has left, or if it regards
+         * the room as empty although another server has refused the join as a member.
+         */
+        private void checkSource(Peer source) {
+            Room room = context.rooms().findRoom(roomId);
+            if (room != null
+                    && (room.getServers().isJoined(source.getName())
+                            || (!anyForbidden && getAdmittingServers().contains(source.getName())))) {
+                finishJoin(null);
+            } else {
+                addReferrals(getAdmittingServers());
+                tryNextCandidate();
+            }
         }
 
         private void finishJoin(@Nullable RemoteFailureException failure) {
@@ -395,11 +462,18 @@ public final class JoinFetcher {
             ArrayDeque<Join> joins = requireNonNull(joinsByRoom.get(roomId));
             joins.remove();
             waitingCount--;
+            if (failure != null) {
+                joins.removeAll(new HashSet<>(duplicates));
+                waitingCount -= duplicates.size();
+            }
             if (joins.isEmpty()) {
                 joinsByRoom.remove(roomId);
             } else {
                 joins.element().progressMillis = Math.max(joins.element().progressMillis, progressMillis);
                 context.scheduler().scheduleAction(0, joins.element()::startJoin);
+            }
+            if (failure != null) {
+                duplicates.forEach(duplicate -> duplicate.future.completeExceptionally(failure));
             }
         }
     }

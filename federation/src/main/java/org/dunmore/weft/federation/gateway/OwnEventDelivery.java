@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
@@ -28,7 +29,8 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 
 /**
  * Chooses the members to which the {@link Outbox} offers this server's last events in a room. That is needed after its
- * first user joins and after its last user leaves, when the members do not count it among themselves. Only completion
+ * first user joins and after its last user leaves, when the members do not count it among themselves. A server that
+ * has left also passes on the events that it stores later, because their senders took it for a member. Only completion
  * is stored, so a crash at any point leaves the offers due.
  */
 public final class OwnEventDelivery {
@@ -45,42 +47,55 @@ public final class OwnEventDelivery {
     private static final long INITIAL_SELECTION_INTERVAL_MILLIS = 100;
     private static final long SELECTION_INTERVAL_MILLIS = 1000;
 
+    /** A recipient that lacks one offered event fetches all that it lacks. */
+    private static final int MAX_OFFERED_TIPS = 16;
+
     /** The stored value for a delivered join. For a leave it is the digest of the delivered events' IDs. */
     private static final byte[] JOIN_DELIVERED_VALUE = {1};
 
     private final NodeContext context;
     private final Outbox outbox;
+    private final ReopeningDelivery reopenings;
     private final Map<RoomId, Task> tasks = new HashMap<>();
 
     public OwnEventDelivery(NodeContext context, Outbox outbox) {
         this.context = context;
         this.outbox = outbox;
+        reopenings = new ReopeningDelivery(context, outbox);
     }
 
     /** Starts offering, unless the members are known to hold this server's join, or its last events if it has left. */
     public void startDelivery(RoomReplica replica) {
+        startTask(replica, 0);
+    }
+
+    private void startTask(RoomReplica replica, long delayMillis) {
         Task replaced = tasks.get(replica.getRoom().getId());
         if (replaced != null) {
             replaced.cancelTask();
         }
         Task task = new Task(replica);
+        if (!task.eventIds.isEmpty()) {
+            reopenings.scheduleExamination(replica);
+        }
         byte[] storedValue = context.store().get(task.getKey());
         if (!task.eventIds.isEmpty() && !Arrays.equals(storedValue, task.computeDeliveredValue())) {
             if (storedValue != null) {
                 context.store().delete(task.getKey());
             }
             tasks.put(task.roomId, task);
-            task.alarm.wakeNow();
+            task.alarm.wakeAfter(delayMillis);
         }
     }
 
     /** The members may have changed. Outside a room, a server can also decline an invite or get its own events back. */
     public void handleAppended(RoomReplica replica) {
         Task task = tasks.get(replica.getRoom().getId());
-        if (task != null && (replica.isJoined() || task.eventIds.equals(findOwnHeadIds(replica.getRoom())))) {
+        if (task != null && (replica.isJoined() || task.ownHeadIds.equals(findOwnHeadIds(replica.getRoom())))) {
             task.alarm.wakeAfter(SELECTION_INTERVAL_MILLIS);
         } else if (!replica.isJoined()) {
-            startDelivery(replica);
+            // The append may be part of the fetch for a join, after which the task is replaced.
+            startTask(replica, task == null ? INITIAL_SELECTION_INTERVAL_MILLIS : 0);
         }
     }
 
@@ -94,9 +109,23 @@ public final class OwnEventDelivery {
                 .toList();
     }
 
+    /** Returns this server's heads and, if it has written in the room and is not joined, the newest other tips. */
+    private List<EventId> findOfferedIds(RoomReplica replica) {
+        List<EventId> ownHeadIds = findOwnHeadIds(replica.getRoom());
+        if (ownHeadIds.isEmpty() || replica.isJoined()) {
+            return ownHeadIds;
+        }
+        Stream<EventId> tipIds = replica.getRoom().getChains().getTips().stream()
+                .sorted(Comparator.comparingInt(Branch::getHeadPosition).reversed())
+                .limit(MAX_OFFERED_TIPS)
+                .map(Branch::getHeadId);
+        return Stream.concat(ownHeadIds.stream(), tipIds).distinct().toList();
+    }
+
     private final class Task {
         final RoomReplica replica;
         final RoomId roomId;
+        final List<EventId> ownHeadIds;
         final List<EventId> eventIds;
         final boolean joined;
         final Alarm alarm = new Alarm(context.scheduler(), this::advanceTask);
@@ -110,7 +139,8 @@ public final class OwnEventDelivery {
         Task(RoomReplica replica) {
             this.replica = replica;
             roomId = replica.getRoom().getId();
-            eventIds = findOwnHeadIds(replica.getRoom());
+            ownHeadIds = findOwnHeadIds(replica.getRoom());
+            eventIds = findOfferedIds(replica);
             joined = replica.isJoined();
         }
 
@@ -142,7 +172,11 @@ public final class OwnEventDelivery {
             if (!equals(tasks.get(roomId))) {
                 return;
             }
-            Set<Peer> candidates = new LinkedHashSet<>(replica.getMembers());
+            if (!joined && !eventIds.equals(findOfferedIds(replica))) {
+                startDelivery(replica);
+                return;
+            }
+            Set<Peer> candidates = new LinkedHashSet<>(replica.listAdmittingPeers());
             candidates.removeAll(holders);
             retainRecipients(candidates);
             long elapsedMillis = context.scheduler().getNow() - startMillis;

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
@@ -28,6 +29,7 @@ public final class LinkState {
     private LinkMode peerMode = LinkMode.NONE;
     private Set<Integer> receivedPresence = Set.of();
     private int reportedLength;
+    private List<String> referrals = List.of();
 
     LinkState(LocalRoom local, Peer peer, double jitter, LinkSender sender) {
         this.local = local;
@@ -134,6 +136,15 @@ public final class LinkState {
         reportedLength = length;
     }
 
+    /** Returns the servers that the peer named in its last stream status. */
+    public List<String> getReferrals() {
+        return referrals;
+    }
+
+    void setReferrals(List<String> serverNames) {
+        referrals = serverNames;
+    }
+
     /** A server that is joined knows the members, and believes no other peer. */
     boolean isCredible() {
         return isMember() || !local.isJoined();
@@ -145,6 +156,7 @@ public final class LinkState {
         peerMode = LinkMode.NONE;
         receivedPresence = Set.of();
         reportedLength = 0;
+        referrals = List.of();
         announcedTips.clear();
     }
 }

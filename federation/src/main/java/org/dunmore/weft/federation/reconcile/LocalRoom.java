@@ -13,6 +13,16 @@ record LocalRoom(NodeContext context, Room room, ReadRights rights, SendLimit se
         return rights.isJoined(context.getServerName());
     }
 
+    /** Returns whether this copy is current, because this server is joined, or the room is empty and it left last. */
+    boolean isAdmitting() {
+        return rights.getAdmittingServers().contains(getServerName());
+    }
+
+    /** Returns whether {@code serverName} gets the history, which the join of its user {@code userId} must cite. */
+    boolean admitsJoin(String serverName, String userId) {
+        return isAdmitting() && rights.mayJoin(serverName, userId);
+    }
+
     String getServerName() {
         return context.getServerName();
     }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -48,11 +49,17 @@ public final class OfflinePackExport {
         Room room = replica.getRoom();
         ReadRights rights = new ReadRights(room);
         rights.refreshState();
-        if (rights.isJoined(serverName) || hasInvitedUser(replica, serverName)) {
+        Set<String> admittingServers = rights.getAdmittingServers();
+        if (admittingServers.contains(serverName)
+                || (admittingServers.contains(replica.getLocalRoom().getServerName())
+                        && room.getServers().isFederatedWith(serverName)
+                        && hasInvitedUser(replica, serverName))) {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
             return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
         }
-        int removalPosition = rights.findRemovalPosition(serverName);
+        int removalPosition = Math.max(
+                rights.findRemovalPosition(serverName),
+                replica.getLocalRoom().rights().getGrantedPosition(serverName));
         if (removalPosition < 0
                 || removalPosition >= replica.getLocalRoom().sendLimit().getSendableLength()) {
             return null;

@@ -3,7 +3,10 @@ package org.dunmore.weft.federation.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.EventSet;
@@ -172,13 +175,15 @@ final class OutboundStream implements Connection.StreamWorker {
             cost += updateRights();
             if (couldRead && !mayRead && pendingPack != null) {
                 // The holdings already include the unsent pack, so the peer must subscribe again for its removal.
-                closeWithStatus(Status.FORBIDDEN);
+                close();
+                connection.sendMessage(createRefusal());
                 return cost;
             }
         }
         if (pendingPack == null && holdings.hasDiverged()) {
             // The next pack could hold events that the peer's heads exclude, which it would take for a replay.
-            closeWithStatus(Status.DIVERGED);
+            close();
+            connection.sendMessage(new StreamStatus(request.streamId(), Status.DIVERGED));
             return cost;
         }
         if (pendingPack == null
@@ -194,14 +199,27 @@ final class OutboundStream implements Connection.StreamWorker {
             caughtUp = true;
             closed = !request.follow();
             connection.sendMessage(
-                    new StreamStatus(request.streamId(), canServe() ? Status.CAUGHT_UP : Status.FORBIDDEN));
+                    canServe() ? new StreamStatus(request.streamId(), Status.CAUGHT_UP) : createRefusal());
         }
         return cost;
     }
 
-    private void closeWithStatus(Status status) {
-        close();
-        connection.sendMessage(new StreamStatus(request.streamId(), status));
+    /** A server that has left cannot decide a join, so it names the servers that could when it left. */
+    private StreamStatus createRefusal() {
+        if (request.joiningUser().isEmpty() || local.isAdmitting()) {
+            return new StreamStatus(request.streamId(), Status.FORBIDDEN);
+        }
+        List<String> referrals = new ArrayList<>();
+        String serverName = connection.getPeer().getName();
+        if (local.isMember(serverName) || local.rights().mayJoin(serverName, request.joiningUser())) {
+            referrals.addAll(local.rights().getAdmittingServers());
+            // A retry gets other names, in case all of these are down.
+            Collections.rotate(referrals, local.context().scheduler().drawRandom(referrals.size() + 1));
+        }
+        return new StreamStatus(
+                request.streamId(),
+                Status.UNKNOWN_ROOM,
+                referrals.stream().limit(StreamStatus.MAX_REFERRALS).toList());
     }
 
     private boolean hasStaleRights() {
@@ -229,12 +247,18 @@ final class OutboundStream implements Connection.StreamWorker {
         boolean couldRead = mayRead;
         rightsVersion = rights.getVersion();
         String serverName = connection.getPeer().getName();
-        mayRead = rights.isJoined(serverName) || rights.mayJoin(serverName, request.joiningUser());
+        // A joining server takes "caught up" to mean that it holds the current state.
+        mayRead = (rights.getAdmittingServers().contains(serverName)
+                        && (request.joiningUser().isEmpty() || local.isAdmitting()))
+                || local.admitsJoin(serverName, request.joiningUser());
         noticePosition = removalNotice.getPosition();
         int[] formerPositions = removalPositions;
         removalPositions = mayRead || !request.joiningUser().isEmpty()
                 ? new int[0]
-                : IntStream.of(rights.findRemovalPosition(serverName), noticePosition)
+                : IntStream.of(
+                                rights.findRemovalPosition(serverName),
+                                rights.getGrantedPosition(serverName),
+                                noticePosition)
                         .filter(position -> position >= 0)
                         .distinct()
                         .sorted()

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadRights {
     private final Room room;
     private Set<String> joinedServers = Set.of();
+    private Set<String> admittingServers = Set.of();
     private RoomState state = RoomState.EMPTY;
     private int serversVersion = -1;
     private int version = -1;
@@ -33,6 +34,9 @@ final class ReadRights {
     /** The servers for which no proof was found since the last refresh. */
     private final Set<String> unprovenServers = new HashSet<>();
 
+    /** The position of the join that reopened the room, for each of the last servers before it. */
+    private final Map<String, Integer> grantedPositions = new HashMap<>();
+
     ReadRights(Room room) {
         this.room = room;
     }
@@ -45,13 +49,17 @@ final class ReadRights {
         state = currentState;
         refreshedFrontier = room.getCurrentFrontier();
         unprovenServers.clear();
-        if (servers.getVersion() == serversVersion && !joinRuleChanged) {
+        // The last servers can change while the joined ones do not.
+        if (servers.getVersion() == serversVersion
+                && !joinRuleChanged
+                && (!joinedServers.isEmpty() || admittingServers.equals(servers.getAdmittingServers()))) {
             return false;
         }
         serversVersion = servers.getVersion();
         version++;
         boolean changed = !joinedServers.equals(servers.getJoinedServers());
         joinedServers = new LinkedHashSet<>(servers.getJoinedServers());
+        admittingServers = joinedServers.isEmpty() ? servers.getAdmittingServers() : joinedServers;
         proofs.keySet().retainAll(joinedServers);
         return changed;
     }
@@ -110,14 +118,30 @@ final class ReadRights {
         return joinedServers.contains(serverName);
     }
 
-    /** Returns whether {@code userId} belongs to {@code serverName} and could join now. A join needs the history. */
+    /** See {@link RoomServers#getAdmittingServers}. They may read everything. */
+    Set<String> getAdmittingServers() {
+        return admittingServers;
+    }
+
+    /** Returns whether {@code userId} belongs to {@code serverName} and could join by this state, which may be outdated. */
     boolean mayJoin(String serverName, String userId) {
         if (!Identifiers.isUserOfServer(userId, serverName)) {
             return false;
         }
         Membership membership = state.getMembership(userId);
-        return membership == Membership.INVITE
-                || (membership != Membership.BAN && state.getJoinRule().equals("public"));
+        return (membership == Membership.INVITE
+                        || (membership != Membership.BAN && state.getJoinRule().equals("public")))
+                && room.getServers().isFederatedWith(serverName);
+    }
+
+    void grantPast(String serverName, int position) {
+        grantedPositions.put(serverName, position);
+        version++;
+    }
+
+    /** Returns the position of the event whose past {@link #grantPast} has opened to {@code serverName}, or -1. */
+    int getGrantedPosition(String serverName) {
+        return grantedPositions.getOrDefault(serverName, -1);
     }
 
     int findRemovalPosition(String serverName) {

@@ -81,7 +81,7 @@ public final class Replicator {
 
     /** Returns whether {@code userId} belongs to {@code peer} and could join the room of {@code replica} now. */
     public boolean mayJoin(RoomReplica replica, Peer peer, String userId) {
-        return replica.getLocalRoom().rights().mayJoin(peer.getName(), userId);
+        return replica.getLocalRoom().admitsJoin(peer.getName(), userId);
     }
 
     public long getLastAppendMillis() {

@@ -99,6 +99,17 @@ public final class RoomReplica {
         return members;
     }
 
+    /** Returns the members, or the other last servers of a room without joined users. */
+    public List<Peer> listAdmittingPeers() {
+        return rights.getJoinedServers().isEmpty() ? listOtherPeers(rights.getAdmittingServers()) : members;
+    }
+
+    /** Lets {@code serverName} read the event at {@code position} and its past, until this server stops. */
+    public void grantPast(String serverName, int position) {
+        rights.grantPast(serverName, position);
+        outboundStreams.wakeStreams();
+    }
+
     public boolean isMember(String serverName) {
         return local.isMember(serverName);
     }
@@ -263,10 +274,7 @@ public final class RoomReplica {
         boolean firstRefresh = rights.getVersion() < 0;
         boolean wasJoined = isJoined();
         if (rights.refreshState()) {
-            members = rights.getJoinedServers().stream()
-                    .filter(name -> !name.equals(context.getServerName()))
-                    .map(peers.getDirectory()::getPeer)
-                    .toList();
+            members = listOtherPeers(rights.getJoinedServers());
             members.forEach(this::linkIfConnected);
             timer.wakeSoon();
         }
@@ -275,6 +283,13 @@ public final class RoomReplica {
         }
 
         refreshBudget.recordRefreshCost(room.getWorkCount() - startWorkCount);
+    }
+
+    private List<Peer> listOtherPeers(Set<String> serverNames) {
+        return serverNames.stream()
+                .filter(name -> !name.equals(context.getServerName()))
+                .map(peers.getDirectory()::getPeer)
+                .toList();
     }
 
     private void linkIfConnected(Peer peer) {

@@ -61,7 +61,9 @@ final class StreamTable {
         if (message instanceof PackChunk chunk) {
             stream.receiveChunk(chunk);
         } else {
-            stream.receiveStatus(((StreamStatus) message).status());
+            StreamStatus status = (StreamStatus) message;
+            stream.link.setReferrals(status.referrals());
+            stream.receiveStatus(status.status());
         }
         if (buffers.isOverLimit()) {
             Collections.max(streams.values(), Comparator.comparingInt(InboundStream::getBufferedBytes))

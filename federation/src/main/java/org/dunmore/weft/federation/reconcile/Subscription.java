@@ -12,7 +12,9 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.admission.RequestLimit;
 import org.dunmore.weft.federation.admission.RoomBudget;
+import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.FetchSource;
@@ -63,6 +65,9 @@ public final class Subscription implements InboundStream.Listener {
     private final Peer peer;
     private final RoomBudget budget;
     private final Backoff restartBackoff = new Backoff(250, 16_000);
+
+    /** Users cause any number of joins, and each end counts a refused one against the other's {@link RequestLimit}. */
+    private final TokenBucket joinBudget = RequestLimit.createSenderBudget();
 
     private @Nullable InboundStream inbound;
     private @Nullable Consumer<@Nullable Status> joinCallback;
@@ -405,6 +410,9 @@ public final class Subscription implements InboundStream.Listener {
         if (!source.isActive() && joinCallback == null && (overtaken || streams.isFetchingGapFromSiteOf(peer))) {
             // The neighbors of a lagging relay all hold what it lacks. A copy from each would make it lag further.
             return now + UpdateTimer.BUSY_INTERVAL_MILLIS;
+        }
+        if (joinCallback != null && !awaitsHeads && !joinBudget.tryAcquire(now)) {
+            return joinBudget.getAvailableMillis(now);
         }
         if (!needsHeads) {
             openInbound(current);

@@ -144,7 +144,18 @@ public sealed interface Message {
         public static final int MIN_BYTES = 4000;
     }
 
-    record StreamStatus(int streamId, Status status) implements Message {}
+    /**
+     * The state of a stream.
+     *
+     * @param referrals the servers to ask for a join that the sender cannot decide, because it has left the room
+     */
+    record StreamStatus(int streamId, Status status, List<String> referrals) implements Message {
+        public static final int MAX_REFERRALS = 8;
+
+        public StreamStatus(int streamId, Status status) {
+            this(streamId, status, List.of());
+        }
+    }
 
     /** Every status but {@link #CAUGHT_UP} on a following stream ends the stream. */
     enum Status {

@@ -85,7 +85,12 @@ public final class MessageCodec {
                         .writeVarint(m.packLength())
                         .writeVarint(m.offset())
                         .writeSizedBytes(m.bytes());
-            case StreamStatus m -> writeEnum(m.status(), out.writeByte(7).writeVarint(m.streamId()));
+            case StreamStatus m -> {
+                writeEnum(m.status(), out.writeByte(7).writeVarint(m.streamId()));
+                if (!m.referrals().isEmpty()) {
+                    out.writeList(m.referrals(), (name, w) -> w.writeString(name));
+                }
+            }
             case Query m -> out.writeByte(8).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case Response m -> out.writeByte(9).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case TransactionTags m -> writeEnum(m.action(), out.writeByte(12).writeSizedBytes(m.tags()));
@@ -182,7 +187,16 @@ public final class MessageCodec {
                         in.readVarint(PackCodec.MAX_BYTES, "pack length"),
                         in.readVarint(PackCodec.MAX_BYTES, "offset"),
                         in.readSizedBytes(PackChunk.MAX_BYTES, "chunk length"));
-            case 7 -> new StreamStatus(in.readVarint(), readEnum(Status.values(), in));
+            case 7 ->
+                new StreamStatus(
+                        in.readVarint(),
+                        readEnum(Status.values(), in),
+                        in.getRemaining() == 0
+                                ? List.of()
+                                : in.readList(
+                                        StreamStatus.MAX_REFERRALS,
+                                        "referral count",
+                                        r -> r.readString(Identifiers.MAX_BYTES, "server name")));
             case 40 -> new Message.InviteUpdate(readInvite(in));
             case 41 ->
                 new Message.InviteReceipt(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -80,7 +81,9 @@ final class ReadRightsChecker {
         if (key.source.isHonest() && pack.permittedKeys == null && !hasFullRight(key, subscribe)) {
             Room room = key.source.getRoom(subscribe.roomId());
             RemovalRule rule = new RemovalRule(key.source, room, key.subscriber.getName());
-            pack.permittedKeys = collectKeys(room, rule.computeCausalPast(rule.findLastEndOfJoin()));
+            pack.permittedKeys = collectKeys(
+                    room,
+                    rule.computeCausalPast(IntStream.concat(rule.findLastEndOfJoin(), rule.findReopeningJoins())));
         }
         if (chunk.offset() + chunk.bytes().length == chunk.packLength()) {
             currentPacks.remove(key);
@@ -136,10 +139,14 @@ final class ReadRightsChecker {
     }
 
     private static boolean hasFullRight(StreamKey key, Message.Subscribe subscribe) {
-        RoomState state = key.source.getRoom(subscribe.roomId()).getCurrentState();
+        Room room = key.source.getRoom(subscribe.roomId());
+        RoomState state = room.getCurrentState();
+        Set<String> admittingServers =
+                new RemovalRule(key.source, room, key.subscriber.getName()).findAdmittingServers(state);
         Membership membership = state.getMembership(subscribe.joiningUser());
-        return RemovalRule.findJoinedServers(state).contains(key.subscriber.getName())
-                || (RemovalRule.getServerName(subscribe.joiningUser()).equals(key.subscriber.getName())
+        return admittingServers.contains(key.subscriber.getName())
+                || (admittingServers.contains(key.source.getName())
+                        && RemovalRule.getServerName(subscribe.joiningUser()).equals(key.subscriber.getName())
                         && membership != Membership.BAN
                         && (membership == Membership.INVITE
                                 || state.getJoinRule().equals("public")));

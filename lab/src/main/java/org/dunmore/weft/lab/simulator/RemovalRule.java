@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -44,20 +46,53 @@ final class RemovalRule {
         return serverNames;
     }
 
+    /** Returns the joined servers of {@code state}, or its last servers if it has none. */
+    Set<String> findAdmittingServers(RoomState state) {
+        Set<String> joinedServers = findJoinedServers(state);
+        if (!joinedServers.isEmpty()) {
+            return joinedServers;
+        }
+        List<StateEvent> ends = streamEndsOfJoins(state).toList();
+        BitSet earlier = computeCausalPast(ends.stream()
+                .flatMapToInt(
+                        end -> IntStream.of(room.getEvent(end.getPosition()).getParentPositions())));
+        List<StateEvent> lastEnds =
+                ends.stream().filter(end -> !earlier.get(end.getPosition())).toList();
+        Predicate<StateEvent> isOwnLeave = end -> end.getSender().equals(end.getStateKey());
+        return lastEnds.stream()
+                .filter(end -> isOwnLeave.test(end) || lastEnds.stream().noneMatch(isOwnLeave))
+                .map(end -> getServerName(end.getSender()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the positions of the holder's joins before which, or after a parent of which, the server was a last server. */
+    IntStream findReopeningJoins() {
+        return IntStream.range(0, room.getLength()).filter(position -> {
+            StoredEvent event = room.getEvent(position);
+            return event.isState()
+                    && event.getBody().type().equals(EventTypes.MEMBER)
+                    && getServerName(event.getBody().sender()).equals(holder.getName())
+                    && room.getState(event.getFrontierAfter())
+                                    .getMembership(event.getBody().sender())
+                            == Membership.JOIN
+                    && IntStream.concat(
+                                    IntStream.of(event.getFrontierBefore()),
+                                    IntStream.of(event.getParentPositions())
+                                            .map(parent -> room.getEvent(parent).getFrontierAfter()))
+                            .mapToObj(room::getState)
+                            .anyMatch(state -> !isJoined(state)
+                                    && findAdmittingServers(state).contains(removedServerName));
+        });
+    }
+
     static String getServerName(String userId) {
         return userId.substring(userId.indexOf(':') + 1);
     }
 
     /** Returns the position of the last member event behind the current state that ended a join, if there is one. */
     IntStream findLastEndOfJoin() {
-        List<StateEvent> members = new ArrayList<>();
-        room.getCurrentState().forEach(members::add);
-        return members.stream()
-                .filter(event -> event.getType().equals(EventTypes.MEMBER)
-                        && getServerName(event.getStateKey()).equals(removedServerName))
-                .flatMap(event -> Stream.iterate(event, Objects::nonNull, this::findReplacedEvent))
-                .filter(event -> getStateBefore(event).getMembership(event.getStateKey()) == Membership.JOIN)
-                .filter(event -> event.getMembership() != Membership.JOIN)
+        return streamEndsOfJoins(room.getCurrentState())
+                .filter(event -> getServerName(event.getStateKey()).equals(removedServerName))
                 .mapToInt(StateEvent::getPosition)
                 .max()
                 .stream();
@@ -125,6 +160,16 @@ final class RemovalRule {
             coveredIds.add(room.rebuildEvent(event).previous());
         }
         return true;
+    }
+
+    private Stream<StateEvent> streamEndsOfJoins(RoomState state) {
+        List<StateEvent> members = new ArrayList<>();
+        state.forEach(members::add);
+        return members.stream()
+                .filter(event -> event.getType().equals(EventTypes.MEMBER))
+                .flatMap(event -> Stream.iterate(event, Objects::nonNull, this::findReplacedEvent))
+                .filter(event -> getStateBefore(event).getMembership(event.getStateKey()) == Membership.JOIN)
+                .filter(event -> event.getMembership() != Membership.JOIN);
     }
 
     private boolean isJoined(RoomState state) {
