@@ -36,7 +36,7 @@ public final class RoomServers {
     /** Those of {@link #countedState}, or null until they are needed. */
     private @Nullable Set<String> lastServers;
 
-    private @Nullable StateChange create;
+    private @Nullable Boolean federated;
 
     RoomServers(Room room) {
         this.room = room;
@@ -74,14 +74,17 @@ public final class RoomServers {
         return lastServers;
     }
 
-    /** Returns false if {@code m.federate} confines the room to another server than {@code serverName}. Requires an event. */
-    public boolean isFederatedWith(String serverName) {
-        if (create == null) {
-            create = new StateChangeParser(new StateKeyTable())
-                    .parseCreate(room.getEvent(0).getBody());
+    /** Returns false if {@code m.federate} confines the room to its creator's server. The room must have an event. */
+    public boolean isFederated() {
+        if (federated == null) {
+            federated = isFederated(room.getEvent(0).getBody());
         }
-        return create.kind() != StateChange.Kind.UNFEDERATED_CREATE
-                || Identifiers.isUserOfServer(create.sender().stateKey(), serverName);
+        return federated;
+    }
+
+    /** Like {@link #isFederated()}, for a room with the valid root event {@code create}. */
+    public static boolean isFederated(EventBody create) {
+        return new StateChangeParser(new StateKeyTable()).parseCreate(create).kind() == StateChange.Kind.CREATE;
     }
 
     /** Returns the position of the latest event that ended a join of a user of {@code serverName}, or -1. */

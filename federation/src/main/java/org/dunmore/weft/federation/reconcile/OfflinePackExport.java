@@ -52,7 +52,7 @@ public final class OfflinePackExport {
         Set<String> admittingServers = rights.getAdmittingServers();
         if (admittingServers.contains(serverName)
                 || (admittingServers.contains(replica.getLocalRoom().getServerName())
-                        && room.getServers().isFederatedWith(serverName)
+                        && room.getServers().isFederated()
                         && hasInvitedUser(replica, serverName))) {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
             return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);

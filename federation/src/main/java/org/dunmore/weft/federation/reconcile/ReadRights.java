@@ -131,7 +131,7 @@ final class ReadRights {
         Membership membership = state.getMembership(userId);
         return (membership == Membership.INVITE
                         || (membership != Membership.BAN && state.getJoinRule().equals("public")))
-                && room.getServers().isFederatedWith(serverName);
+                && room.getServers().isFederated();
     }
 
     void grantPast(String serverName, int position) {

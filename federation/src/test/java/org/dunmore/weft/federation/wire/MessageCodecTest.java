@@ -65,6 +65,7 @@ class MessageCodecTest {
             new DirectoryRecords(List.of(bytes)),
             new PackChunk(1, 2, 40, 8, bytes),
             new StreamStatus(3, Status.FORBIDDEN),
+            new StreamStatus(3, Status.UNKNOWN_ROOM, List.of("north.test", "south.test")),
             new Query(4, bytes),
             new Response(4, bytes),
             new Link(room, LinkMode.EAGER),

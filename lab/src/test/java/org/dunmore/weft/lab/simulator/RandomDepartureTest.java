@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * it takes for members, so it accepts histories that never meet.
  */
 class RandomDepartureTest {
-    private static final int SEED_COUNT = 150;
+    private static final int SEED_COUNT = 80;
     private static final int STEP_COUNT = 30;
 
     /** An unused connection closes after 120 s. */

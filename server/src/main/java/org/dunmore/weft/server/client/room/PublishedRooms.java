@@ -39,7 +39,12 @@ final class PublishedRooms {
 
     /** @param searchText the searched properties in lower case */
     record Listing(
-            int roomLength, int joinedCount, @Nullable String roomType, String searchText, ObjectNode json) {}
+            int roomLength,
+            int joinedCount,
+            boolean federated,
+            @Nullable String roomType,
+            String searchText,
+            ObjectNode json) {}
 
     PublishedRooms(ServerContext context, Function<Room, RoomView> views) {
         this.context = context;
@@ -108,7 +113,8 @@ final class PublishedRooms {
         String searchText = SEARCHED_PROPERTIES.stream()
                 .map(name -> json.path(name).stringValue("").toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining("\n"));
-        return new Listing(room.getLength(), joinedCount[0], roomType, searchText, json);
+        return new Listing(
+                room.getLength(), joinedCount[0], room.getServers().isFederated(), roomType, searchText, json);
     }
 
     private @Nullable String findText(Room room, String type, String property) {

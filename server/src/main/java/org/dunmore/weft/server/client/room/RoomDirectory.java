@@ -43,7 +43,7 @@ public final class RoomDirectory {
         this.context = context;
         this.queries = queries;
         publishedRooms = new PublishedRooms(context, views);
-        queries.addHandler(QUERY_TYPE, this::listLocalRooms);
+        queries.addHandler(QUERY_TYPE, query -> listLocalRooms(query, true));
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -119,14 +119,13 @@ public final class RoomDirectory {
         int pageSize = limit == 0 ? MAX_PAGE_SIZE : Math.min(limit, MAX_PAGE_SIZE);
         String server = request.findQueryParameter("server");
         String serverName = server == null || server.isEmpty() ? context.serverName() : server;
-        CompletableFuture<Void> preparation = serverName.equals(context.serverName())
-                ? publishedRooms.refreshListings(request.getExecutor())
-                : CompletableFuture.completedFuture(null);
-        return preparation.thenCompose(_ -> queries.sendQuery(
-                serverName,
-                QUERY_TYPE,
-                query.put("offset", offset).put("limit", pageSize),
-                result -> Response.fromJson(renderPage(result, offset, pageSize))));
+        query.put("offset", offset).put("limit", pageSize);
+        Function<JsonFields, Response> renderer = result -> Response.fromJson(renderPage(result, offset, pageSize));
+        return serverName.equals(context.serverName())
+                ? publishedRooms
+                        .refreshListings(request.getExecutor())
+                        .thenApply(_ -> renderer.apply(new JsonFields(listLocalRooms(new JsonFields(query), false))))
+                : queries.sendQuery(serverName, QUERY_TYPE, query, renderer);
     }
 
     private static ObjectNode renderPage(JsonFields result, int offset, int pageSize) {
@@ -149,13 +148,14 @@ public final class RoomDirectory {
         return offset > 0 ? page.put("prev_batch", Integer.toString(Math.max(0, offset - pageSize))) : page;
     }
 
-    private ObjectNode listLocalRooms(JsonFields query) {
+    private ObjectNode listLocalRooms(JsonFields query, boolean federatedOnly) {
         String searchTerm = query.getString("search_term", "").toLowerCase(Locale.ROOT);
         Set<@Nullable String> roomTypes = parseRoomTypes(query);
         // No room belongs to a third-party network.
         List<PublishedRooms.Listing> matches = query.getBoolean("third_party", false)
                 ? List.of()
-                : publishedRooms.selectListings(listing -> listing.searchText().contains(searchTerm)
+                : publishedRooms.selectListings(listing -> (listing.federated() || !federatedOnly)
+                        && listing.searchText().contains(searchTerm)
                         && (roomTypes.isEmpty() || roomTypes.contains(listing.roomType())));
         ObjectNode result = JsonFields.createObject().put("total", matches.size());
         ArrayNode rooms = result.putArray("rooms");

@@ -1,0 +1,297 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.RemoteFailureException.Reason;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Status;
+import org.dunmore.weft.federation.wire.Message.StreamStatus;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Joins and last events that reach a server which has left the room, and rooms that everybody has left. */
+class DepartedServerTest {
+    /** An unused connection closes after 120 s. */
+    private static final long IDLE_MILLIS = 140_000;
+
+    @Test
+    void inviteesOfADepartedCreatorMeet() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 1);
+        fixture.setJoinRule("invite");
+        fixture.setMembership(0, 1, "invite");
+        fixture.setMembership(0, 2, "invite");
+        leaveRoom(fixture, 0);
+
+        // Both fetch the history before either has joined.
+        List.of(startJoin(fixture, 1, 0), startJoin(fixture, 2, 0)).forEach(fixture.simulation()::awaitResult);
+
+        fixture.awaitConvergence(1, 2);
+    }
+
+    @Test
+    void inviteeIsReferredThroughFormerMembers() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 8), 1);
+        fixture.setJoinRule("invite");
+        IntStream.range(4, 8).forEach(index -> fixture.setMembership(0, index, "invite"));
+        for (int[] handover : new int[][] {{0, 4}, {4, 5}, {5, 6}}) {
+            joinRoom(fixture, handover[1], handover[0]);
+            leaveRoom(fixture, handover[0]);
+        }
+        fixture.simulation().runFor(IDLE_MILLIS);
+
+        joinRoom(fixture, 7, 0);
+
+        fixture.awaitConvergence(6, 7);
+    }
+
+    @Test
+    void bannedUserGetsNothingFromADepartedServer() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        leaveRoom(fixture, 1);
+        fixture.setMembership(0, 2, "ban");
+
+        assertFails(fixture, startJoin(fixture, 2, 1), Reason.FORBIDDEN);
+        fixture.splitNetwork(0);
+        assertFails(fixture, startJoin(fixture, 2, 1), Reason.UNREACHABLE);
+
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+    }
+
+    /** Servers before this version report "caught up" after they have left. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersDecideAJoinThatADepartedServerServes(boolean unbans) {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getServer(1).setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
+            @Override
+            public long poll() {
+                return delegate.poll();
+            }
+
+            @Override
+            public List<Effect> drainEffects() {
+                return delegate.drainEffects().stream()
+                        .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
+                                        && MessageCodec.decode(frame) instanceof StreamStatus status
+                                        && !status.referrals().isEmpty()
+                                ? new Effect.Send(
+                                        connectionId,
+                                        MessageCodec.encode(new StreamStatus(status.streamId(), Status.CAUGHT_UP)))
+                                : effect)
+                        .toList();
+            }
+        });
+        Fixture fixture = Fixture.createFixture(simulation, 3);
+        leaveRoom(fixture, 1);
+        leaveRoom(fixture, 2);
+        fixture.setMembership(0, 2, "ban");
+
+        if (unbans) {
+            EventId unban = fixture.setMembership(0, 2, "leave");
+            EventId join = joinRoom(fixture, 2, 1);
+            assertThat(fixture.listEventIds(2)).containsSubsequence(unban, join);
+        } else {
+            assertFails(fixture, startJoin(fixture, 2, 1), Reason.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void rejoinersOfAnEmptyRoomMeetAfterACut() {
+        Fixture fixture = Fixture.createFixture(2);
+        leaveRoom(fixture, 0);
+        leaveRoom(fixture, 1);
+        fixture.simulation().runUntil(startJoin(fixture, 0, 1)::isDone, 1000, () -> "no response");
+        fixture.splitNetwork(0);
+        authorJoin(fixture, 1);
+
+        fixture.getNetwork().healNetwork();
+
+        fixture.awaitConvergence(0, 1);
+        assertThat(fixture.getRoom(0).getServers().getJoinedServers()).hasSize(2);
+    }
+
+    /** The offers follow from the log, so they also repair what a version without them has split. */
+    @Test
+    void splitHistoriesMeetAfterARestart() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 1);
+        leaveRoom(fixture, 0);
+        for (int index = 1; index <= 2; index++) {
+            fetchHistory(fixture, index, 0);
+        }
+        fixture.splitNetwork(0);
+        for (int index = 1; index <= 2; index++) {
+            authorJoin(fixture, index);
+            fixture.sendMessages(index, 10);
+            fixture.restartServer(index, _ -> {});
+        }
+
+        fixture.getNetwork().healNetwork();
+
+        fixture.awaitConvergence(1, 2);
+    }
+
+    @Test
+    void lastServerReadsOnlyThePastOfAReopeningJoin() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
+        leaveRoom(fixture, 0);
+        fetchHistory(fixture, 1, 0);
+        fixture.splitNetwork(0);
+        EventId join = authorJoin(fixture, 1);
+        EventId message = fixture.sendMessage(1);
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(0, join);
+        fixture.simulation().runFor(IDLE_MILLIS);
+
+        assertThat(fixture.hasEvent(0, message)).isFalse();
+    }
+
+    @Test
+    void declineReachesTheLastServer() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
+        fixture.setMembership(0, 1, "invite");
+        leaveRoom(fixture, 0);
+        fetchHistory(fixture, 1, 0);
+
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+
+        assertThat(fixture.getRoom(1).getServers().getAdmittingServers())
+                .containsExactly(fixture.getServer(0).getName());
+    }
+
+    @Test
+    void departedServerPassesOnARemovedServersMessages() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 6), 1);
+        joinRoom(fixture, 3, 0);
+        joinRoom(fixture, 4, 0);
+        fixture.awaitConvergence(0, 3, 4);
+        fixture.splitNetwork(3);
+        EventId message = fixture.sendMessage(3);
+        fixture.setMembership(0, 3, "leave");
+        leaveRoom(fixture, 0);
+        joinRoom(fixture, 5, 4);
+        leaveRoom(fixture, 4);
+        // An open connection would announce the message.
+        for (int index = 0; index < 3; index++) {
+            fixture.simulation().createRoom(fixture.simulation().selectServers(index, 4));
+            fixture.simulation().createRoom(fixture.simulation().selectServers(index, 5));
+        }
+        fixture.simulation().runFor(3 * IDLE_MILLIS);
+
+        fixture.getNetwork().healNetwork();
+
+        fixture.awaitEvent(5, message);
+    }
+
+    @Test
+    void lastServerRejoinsWithANewKey() {
+        Fixture fixture = Fixture.createFixture(1);
+        leaveRoom(fixture, 0);
+        fixture.restartServer(0, SimulatedServer::replaceKey);
+
+        joinRoom(fixture, 0, 0);
+
+        assertThat(fixture.getMembership(0, 0)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void unfederatedRoomIsServedToNoOtherServer() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.startServers();
+        SimulatedUser creator = simulation.getUser(0);
+        RoomRegistry rooms = creator.server().getNode().getRooms();
+        CompletableFuture<Room> room = new CompletableFuture<>();
+        creator.server()
+                .getProcess()
+                .runTask(() -> room.complete(rooms.createRoom(creator.id(), "{\"m.federate\":false}".getBytes(UTF_8))));
+        Fixture fixture = new Fixture(simulation, simulation.awaitResult(room).getId());
+        authorJoin(fixture, 0);
+        fixture.setJoinRule("public");
+
+        assertFails(fixture, startJoin(fixture, 1, 0), Reason.FORBIDDEN);
+
+        assertThat(fixture.getServer(1).findRoom(fixture.roomId())).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedFailingJoinsCloseNoConnection(boolean roomExists) {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 10_000_000, 40, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        RoomId targetId = roomExists
+                ? simulation.awaitResult(fixture.getUser(0).createRoom("invite"))
+                : new RoomId(fixture.sendMessage(0));
+        List<Message> greetings = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Hello hello) {
+                greetings.add(hello);
+            }
+        });
+
+        List<CompletableFuture<EventId>> joins = new ArrayList<>();
+        for (int count = 0; count < 1000; count++) {
+            joins.add(fixture.getUser(1).joinRoom(targetId, fixture.getServer(0)));
+            simulation.runFor(60);
+        }
+        simulation.runFor(3000);
+
+        assertThat(joins).allMatch(CompletableFuture::isDone);
+        joins.forEach(join -> assertFails(fixture, join, roomExists ? Reason.FORBIDDEN : Reason.NOT_FOUND));
+        assertThat(greetings).isEmpty();
+        assertThat(fixture.awaitEvent(1, fixture.sendMessage(0))).isLessThan(1000);
+    }
+
+    private static CompletableFuture<EventId> startJoin(Fixture fixture, int index, int sourceIndex) {
+        return fixture.getUser(index).joinRoom(fixture.roomId(), fixture.getServer(sourceIndex));
+    }
+
+    private static EventId joinRoom(Fixture fixture, int index, int sourceIndex) {
+        return fixture.simulation().awaitResult(startJoin(fixture, index, sourceIndex));
+    }
+
+    private static void leaveRoom(Fixture fixture, int index) {
+        fixture.simulation().runFor(5000);
+        fixture.setMembership(index, index, "leave");
+        fixture.simulation().runFor(5000);
+    }
+
+    private static void fetchHistory(Fixture fixture, int index, int sourceIndex) {
+        fixture.simulation()
+                .awaitResult(fixture.getServer(index)
+                        .getNode()
+                        .prepareJoin(
+                                fixture.roomId(),
+                                fixture.getUser(index).id(),
+                                List.of(fixture.getServer(sourceIndex).getName())));
+    }
+
+    /** Writes a join on the server's own copy, without a fetch. */
+    private static EventId authorJoin(Fixture fixture, int index) {
+        return fixture.setMembership(index, index, "join");
+    }
+
+    private static void assertFails(Fixture fixture, CompletableFuture<EventId> join, Reason expectedReason) {
+        assertThatThrownBy(() -> fixture.simulation().awaitResult(join))
+                .cause()
+                .isInstanceOfSatisfying(
+                        RemoteFailureException.class,
+                        e -> assertThat(e.getReason()).isEqualTo(expectedReason));
+    }
+}
