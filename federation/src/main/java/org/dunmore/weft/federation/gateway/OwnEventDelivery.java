@@ -66,25 +66,24 @@ public final class OwnEventDelivery {
 
     /** Starts offering, unless the members are known to hold this server's join, or its last events if it has left. */
     public void startDelivery(RoomReplica replica) {
-        startTask(replica, 0);
+        reopenings.startOffers(replica);
+        startTask(replica);
     }
 
-    private void startTask(RoomReplica replica, long delayMillis) {
+    private void startTask(RoomReplica replica) {
         Task replaced = tasks.get(replica.getRoom().getId());
         if (replaced != null) {
             replaced.cancelTask();
         }
         Task task = new Task(replica);
-        if (!task.eventIds.isEmpty()) {
-            reopenings.scheduleExamination(replica);
-        }
         byte[] storedValue = context.store().get(task.getKey());
         if (!task.eventIds.isEmpty() && !Arrays.equals(storedValue, task.computeDeliveredValue())) {
             if (storedValue != null) {
                 context.store().delete(task.getKey());
             }
             tasks.put(task.roomId, task);
-            task.alarm.wakeAfter(delayMillis);
+            // Other servers' events may be part of the fetch for a join, after which the task is replaced.
+            task.alarm.wakeAfter(task.eventIds.equals(task.ownHeadIds) ? 0 : INITIAL_SELECTION_INTERVAL_MILLIS);
         }
     }
 
@@ -94,8 +93,7 @@ public final class OwnEventDelivery {
         if (task != null && (replica.isJoined() || task.ownHeadIds.equals(findOwnHeadIds(replica.getRoom())))) {
             task.alarm.wakeAfter(SELECTION_INTERVAL_MILLIS);
         } else if (!replica.isJoined()) {
-            // The append may be part of the fetch for a join, after which the task is replaced.
-            startTask(replica, task == null ? INITIAL_SELECTION_INTERVAL_MILLIS : 0);
+            startTask(replica);
         }
     }
 
@@ -135,6 +133,7 @@ public final class OwnEventDelivery {
         final Map<Peer, List<Delivery>> offersByRecipient = new LinkedHashMap<>();
 
         long startMillis = context.scheduler().getNow();
+        boolean hasStartedReopenings;
 
         Task(RoomReplica replica) {
             this.replica = replica;
@@ -175,6 +174,11 @@ public final class OwnEventDelivery {
             if (!joined && !eventIds.equals(findOfferedIds(replica))) {
                 startDelivery(replica);
                 return;
+            }
+            if (!joined && !hasStartedReopenings) {
+                // A join that ends before the next refresh of the rights causes no call of startDelivery.
+                hasStartedReopenings = true;
+                reopenings.startOffers(replica);
             }
             Set<Peer> candidates = new LinkedHashSet<>(replica.listAdmittingPeers());
             candidates.removeAll(holders);

@@ -24,14 +24,11 @@ import org.dunmore.weft.federation.wire.Message.Offer;
 final class ReopeningDelivery {
     private final NodeContext context;
     private final Outbox outbox;
-    private final Alarm alarm;
-    private final SequencedSet<RoomReplica> unexaminedReplicas = new LinkedHashSet<>();
     private final Map<String, Map<RoomId, OfferDelivery>> offersByServer = new HashMap<>();
 
     ReopeningDelivery(NodeContext context, Outbox outbox) {
         this.context = context;
         this.outbox = outbox;
-        alarm = new Alarm(context.scheduler(), this::examineNextRoom);
     }
 
     /** Repeats the peer's offers once, because a restore of its disk may have undone them. */
@@ -41,18 +38,10 @@ final class ReopeningDelivery {
                 .forEach((roomId, offer) -> connection.sendMessage(new Offer(roomId, offer.eventId)));
     }
 
-    void scheduleExamination(RoomReplica replica) {
-        unexaminedReplicas.add(replica);
-        alarm.wakeNow();
-    }
-
-    private void examineNextRoom() {
-        RoomReplica replica = unexaminedReplicas.removeFirst();
+    /** Starts the offers that are due. It resolves state, so append listeners must not call it. */
+    void startOffers(RoomReplica replica) {
         LastServers.findReopeningJoins(replica.getRoom(), context.getServerName())
                 .forEach((serverName, position) -> offerJoin(replica, position, serverName));
-        if (!unexaminedReplicas.isEmpty()) {
-            alarm.wakeAfter(1);
-        }
     }
 
     private void offerJoin(RoomReplica replica, int position, String serverName) {
