@@ -89,6 +89,7 @@ public final class Node implements Protocol, RoomGateway {
     private final JoinFetcher joinFetcher;
     private final InviteInbox inviteInbox;
     private final Outbox outbox;
+    private final OwnEventDelivery ownEvents;
     private final Relays relays;
     private final MemberEventDelivery memberEvents;
     private final Offers offers;
@@ -117,7 +118,7 @@ public final class Node implements Protocol, RoomGateway {
         peers = new PeerManager(context, new PeerListener());
         relays = new Relays(context, peers);
         outbox = new Outbox(scheduler, peers);
-        OwnEventDelivery ownEvents = new OwnEventDelivery(context, outbox);
+        ownEvents = new OwnEventDelivery(context, outbox);
         replicator = new Replicator(
                 context,
                 peers,
@@ -393,6 +394,7 @@ public final class Node implements Protocol, RoomGateway {
         public void onConnected(Connection connection) {
             relays.handleConnected(connection);
             recovery.handleConnected(connection);
+            ownEvents.handleConnected(connection);
             outbox.handlePeerChanged(connection.getPeer());
         }
 

@@ -22,6 +22,7 @@ import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.Delivery.Priority;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -85,6 +86,10 @@ public final class OwnEventDelivery {
             // Other servers' events may be part of the fetch for a join, after which the task is replaced.
             task.alarm.wakeAfter(task.eventIds.equals(task.ownHeadIds) ? 0 : INITIAL_SELECTION_INTERVAL_MILLIS);
         }
+    }
+
+    public void handleConnected(Connection connection) {
+        reopenings.handleConnected(connection);
     }
 
     /** The members may have changed. Outside a room, a server can also decline an invite or get its own events back. */

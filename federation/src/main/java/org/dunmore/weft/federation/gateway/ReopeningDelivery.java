@@ -3,9 +3,7 @@ package org.dunmore.weft.federation.gateway;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.LastServers;
@@ -13,7 +11,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
-import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Offer;
 

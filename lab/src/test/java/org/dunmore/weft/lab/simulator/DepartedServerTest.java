@@ -163,6 +163,19 @@ class DepartedServerTest {
     }
 
     @Test
+    void restoredLastServerLearnsOfTheReopeningJoinAgain() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
+        leaveRoom(fixture, 0);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
+        EventId join = joinRoom(fixture, 1, 0);
+        fixture.simulation().runFor(IDLE_MILLIS);
+
+        fixture.restartServer(0, server -> server.restoreDisk(snapshot));
+
+        fixture.awaitEvent(0, join);
+    }
+
+    @Test
     void declineReachesTheLastServer() {
         Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
         fixture.setMembership(0, 1, "invite");
