@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -25,15 +26,19 @@ public final class StateChangeParser {
         this.keys = keys;
     }
 
+    /** Returns false if the root event {@code create} confines its room to its sender's server. */
+    public static boolean isFederated(EventBody create) {
+        return !parseContent(create).path("m.federate").equals(BooleanNode.FALSE);
+    }
+
     /** Parses the root event of a room. */
     public StateChange parseCreate(EventBody body) {
         ObjectNode content = parseContent(body);
         JsonNode version = content.get("room_version");
         requireRule(version == null || getText(version).equals(ROOM_VERSION), "room_version is not \"12\"");
         StateKey sender = keys.internUser(body.sender(), "sender");
-        JsonNode federate = content.path("m.federate");
         return new StateChange(
-                federate.isBoolean() && !federate.booleanValue() ? Kind.UNFEDERATED_CREATE : Kind.CREATE,
+                isFederated(body) ? Kind.CREATE : Kind.UNFEDERATED_CREATE,
                 keys.getKey(StateKeyTable.CREATE_INDEX),
                 sender,
                 sender,

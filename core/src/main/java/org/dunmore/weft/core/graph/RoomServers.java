@@ -11,9 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateChangeParser;
-import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -77,14 +75,9 @@ public final class RoomServers {
     /** Returns false if {@code m.federate} confines the room to its creator's server. The room must have an event. */
     public boolean isFederated() {
         if (federated == null) {
-            federated = isFederated(room.getEvent(0).getBody());
+            federated = StateChangeParser.isFederated(room.getEvent(0).getBody());
         }
         return federated;
-    }
-
-    /** Like {@link #isFederated()}, for a room with the valid root event {@code create}. */
-    public static boolean isFederated(EventBody create) {
-        return new StateChangeParser(new StateKeyTable()).parseCreate(create).kind() == StateChange.Kind.CREATE;
     }
 
     /** Returns the position of the latest event that ended a join of a user of {@code serverName}, or -1. */
