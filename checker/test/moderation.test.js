@@ -193,4 +193,7 @@ test("honest_seal: a server seals an honest user by itself", async () => {
   builder.addState(CREATOR, SEAL, `user:${MEMBER}`, { sealed: true, automatic: true, ignored_event: change.eventId });
   record.exports["0-0"] = builder.createExport();
   await assertFailedChecks(record, ["honest_seal"]);
+
+  record.run.steps.push({ step: { do: "wipe_disk", servers: "1" }, start_ms: 8500, end_ms: 8550 });
+  await assertFailedChecks(record, ["honest_seal"]);
 });

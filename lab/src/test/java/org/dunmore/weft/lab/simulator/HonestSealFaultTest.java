@@ -94,6 +94,25 @@ class HonestSealFaultTest {
         healNetwork();
     }
 
+    /** The seal has the content that d310361 wrote after a timeout, which the checker would refuse. */
+    @Test
+    void storedSealOfAnHonestUserIsLifted() {
+        simulation.disableEventChecks();
+        startServers(256_000);
+        fixture.splitNetwork(1);
+        sendBacklog(1, 500, 1000);
+        String content = "{\"sealed\":true,\"automatic\":true,\"ignored_event\":\"%s\"}"
+                .formatted(fixture.setMembership(0, 1, "leave"));
+        SimulatedUser owner = fixture.getUser(0);
+        simulation.awaitResult(
+                owner.sendEvents(fixture.roomId(), List.of(owner.createBody(EventTypes.SEAL, getSealKey(), content))));
+        fixture.restartServer(0, _ -> {});
+        simulation.runFor(600_000);
+        fixture.getNetwork().healNetwork();
+
+        assertAllShown();
+    }
+
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("weft.seal.seeds", 12));
     }
@@ -183,17 +202,24 @@ class HonestSealFaultTest {
                 () -> "server " + serverIndex + " lacks confirmed events");
     }
 
-    /** Requires that server 0 gets and shows every confirmed event, and returns how long their arrival took. */
-    private long healNetwork() {
-        fixture.getNetwork().healNetwork();
-        long healMillis = awaitConfirmedEvents(0);
+    private String getSealKey() {
+        return "user:" + fixture.getUser(1).id();
+    }
+
+    private void assertAllShown() {
         simulation.runFor(120_000);
         awaitConfirmedEvents(0);
         Room room = fixture.getRoom(0);
         RoomView view = fixture.getServer(0).getProcess().getView(room);
         assertThat(confirmedIds).isNotEmpty().allMatch(id -> view.isShownInFull(room.findPosition(id)));
-        assertThat(room.getCurrentState()
-                        .get(EventTypes.SEAL, "user:" + fixture.getUser(1).id()))
+    }
+
+    /** Requires that server 0 gets and shows every confirmed event, and returns how long their arrival took. */
+    private long healNetwork() {
+        fixture.getNetwork().healNetwork();
+        long healMillis = awaitConfirmedEvents(0);
+        assertAllShown();
+        assertThat(fixture.getRoom(0).getCurrentState().get(EventTypes.SEAL, getSealKey()))
                 .isNull();
         return healMillis;
     }
