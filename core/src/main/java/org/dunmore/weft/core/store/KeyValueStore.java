@@ -43,6 +43,14 @@ public interface KeyValueStore {
         scan(prefix, endKey, visitor);
     }
 
+    /** Puts the entries of {@link #scanPrefix} into another store. */
+    default void copyPrefix(byte[] prefix, KeyValueStore target) {
+        scanPrefix(prefix, (key, value) -> {
+            target.put(key, value);
+            return true;
+        });
+    }
+
     /** Returns the first {@code maxCount} keys in the range of {@link #scan}. */
     default List<byte[]> listKeys(byte[] startKey, byte[] endKey, int maxCount) {
         List<byte[]> keys = new ArrayList<>();

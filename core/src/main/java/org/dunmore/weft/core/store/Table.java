@@ -15,6 +15,7 @@ public enum Table {
     RECOVERED_TAGS(0x05),
     VALUE_FILES(0x0D),
     STORE_REPAIRED(0x0C),
+    RUNS(0x0B),
 
     // Event graph: 0x10-0x1F
     ROOMS(0x10),

@@ -16,6 +16,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.MediaId;
+import org.jspecify.annotations.Nullable;
 
 /** The stored citations of each file, and which of them are verified (see {@link MediaRights}). */
 final class CitationIndex {
@@ -75,6 +76,26 @@ final class CitationIndex {
             return !found[0];
         });
         return found[0];
+    }
+
+    /** Returns the citations that follow {@code previous}, or the first ones: of one file, or of all if {@code id} is null. */
+    List<Citation> listCitationsAfter(@Nullable MediaId id, @Nullable Citation previous, int maxCount) {
+        byte[] startKey = id == null ? Table.MEDIA_CITATIONS.createKey() : createKey(id, 0, 0);
+        byte[] endKey = id == null ? new byte[] {(byte) (startKey[0] + 1)} : createKey(id, Integer.MAX_VALUE, 0);
+        if (previous != null) {
+            startKey = createKey(previous.mediaId(), previous.room().getNumber(), previous.position() + 1);
+        }
+        List<Citation> citations = new ArrayList<>();
+        store.scan(startKey, endKey, (key, _) -> {
+            ByteReader reader = new ByteReader(key, 1, key.length);
+            MediaId citedId = MediaId.read(reader);
+            Room room = rooms.findRoom(reader.readInt());
+            if (room != null) {
+                citations.add(new Citation(citedId, room, reader.readInt()));
+            }
+            return citations.size() < maxCount;
+        });
+        return citations;
     }
 
     /** Lazily returns the rooms that cite the file. */

@@ -1,36 +1,110 @@
 package org.dunmore.weft.federation.media;
 
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage;
+import org.jspecify.annotations.Nullable;
 
-/** Verifies new citations of forwarded files in the background. One that overflows the queue is verified when it is read. */
+/**
+ * Verifies the citations that forward a file, and fetches what local users forward, so that both outlast the erasure of the
+ * original. It works in the background, because views cannot be read during an append.
+ */
 final class ForwardVerifier {
+    /** Beyond this many waiting jobs, one scan of all citations replaces them. */
     private static final int MAX_QUEUED_COUNT = 4096;
+
+    private static final int MAX_SCANNED_COUNT = 16;
     private static final long INTERVAL_MILLIS = 10;
 
-    private final ArrayDeque<Citation> citations = new ArrayDeque<>();
-    private final MediaRights rights;
+    /** The jobs take turns. */
+    private sealed interface Job {}
+
+    private record NewCitation(Citation citation) implements Job {}
+
+    /** Visits the unverified citations of one file, or of all if {@code id} is null. */
+    private record Scan(@Nullable MediaId id) implements Job {}
+
+    private final MediaContext context;
+    private final CitationIndex index;
+    private final MediaFetcher fetcher;
     private final Alarm alarm;
 
-    ForwardVerifier(Scheduler scheduler, MediaRights rights) {
-        this.rights = rights;
-        alarm = new Alarm(scheduler, this::verifyNextCitation);
+    /** The value is the last citation that the job has visited. */
+    private final LinkedHashMap<Job, @Nullable Citation> jobs = new LinkedHashMap<>();
+
+    private long nextRunMillis = Scheduler.DISTANT_PAST;
+
+    /** Starts with a scan, which finds the work that a stop has interrupted. */
+    ForwardVerifier(MediaContext context, CitationIndex index, MediaFetcher fetcher) {
+        this.context = context;
+        this.index = index;
+        this.fetcher = fetcher;
+        alarm = new Alarm(context.node().scheduler(), this::runNextJob);
+        if (!index.listCitationsAfter(null, null, 1).isEmpty()) {
+            enqueueJob(new Scan(null));
+        }
     }
 
+    /** Call it for each new citation that is not verified. */
     void enqueueCitation(Citation citation) {
-        if (citations.isEmpty()) {
-            alarm.wakeNow();
-        }
-        if (citations.size() < MAX_QUEUED_COUNT) {
-            citations.add(citation);
+        if (isForward(citation)) {
+            enqueueJob(new NewCitation(citation));
         }
     }
 
-    private void verifyNextCitation() {
-        rights.tryVerify(citations.remove());
-        if (!citations.isEmpty()) {
-            alarm.wakeAfter(INTERVAL_MILLIS);
+    /** Call it when a citation of the file has been verified, because its forwards depend on it. */
+    void enqueueFile(MediaId id) {
+        enqueueJob(new Scan(id));
+    }
+
+    private void enqueueJob(Job job) {
+        alarm.wakeAt(Math.max(context.getNow(), nextRunMillis));
+        jobs.put(jobs.size() < MAX_QUEUED_COUNT ? job : new Scan(null), null);
+    }
+
+    private void runNextJob() {
+        nextRunMillis = context.getNow() + INTERVAL_MILLIS;
+        Map.Entry<Job, @Nullable Citation> entry = jobs.pollFirstEntry();
+        switch (entry.getKey()) {
+            case NewCitation(Citation citation) -> secureForward(citation);
+            case Scan scan -> continueScan(scan, entry.getValue());
         }
+        if (!jobs.isEmpty()) {
+            alarm.wakeAt(nextRunMillis);
+        }
+    }
+
+    private void continueScan(Scan scan, @Nullable Citation previous) {
+        for (Citation citation : index.listCitationsAfter(scan.id, previous, MAX_SCANNED_COUNT)) {
+            jobs.put(scan, citation);
+            if (!index.isVerified(citation) && isForward(citation)) {
+                secureForward(citation);
+                return;
+            }
+        }
+    }
+
+    private boolean isForward(Citation citation) {
+        return context.files().findUploader(citation.mediaId()) != null
+                || citation.getSenderServer().equals(context.node().getServerName());
+    }
+
+    private void secureForward(Citation citation) {
+        if (!context.rights().isShown(citation)) {
+            return;
+        }
+        boolean verified = context.rights().tryVerify(citation);
+        if (context.rights().findOriginal(citation).equals(citation)) {
+            return;
+        }
+        var _ = context.files().findManifest(citation.mediaId()).thenAccept(manifest -> {
+            if (!verified || manifest.isEmpty()) {
+                var _ = fetcher.fetchFile(
+                        citation, citation.getSender(), MediaMessage.ManifestRequest.MAX_HOP_LIMIT, 0);
+            }
+        });
     }
 }

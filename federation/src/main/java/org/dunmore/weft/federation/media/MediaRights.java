@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.media;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
@@ -23,11 +24,17 @@ final class MediaRights {
     private final NodeContext context;
     private final CitationIndex index;
     private final Function<Room, RoomView> views;
+    private Consumer<MediaId> verificationListener = _ -> {};
 
     MediaRights(NodeContext context, CitationIndex index, Function<Room, RoomView> views) {
         this.context = context;
         this.index = index;
         this.views = views;
+    }
+
+    /** Sets the callback for when {@link #markVerified} has changed a citation of a file. */
+    void setVerificationListener(Consumer<MediaId> listener) {
+        verificationListener = listener;
     }
 
     /** Returns a citation that {@code userId} is shown, a verified one if possible, or null. */
@@ -56,8 +63,9 @@ final class MediaRights {
     /** Returns false if the citation has been erased. */
     boolean markVerified(Citation citation) {
         boolean exists = index.hasCitation(citation);
-        if (exists) {
+        if (exists && !index.isVerified(citation)) {
             index.putCitation(citation, true);
+            verificationListener.accept(citation.mediaId());
         }
         return exists;
     }

@@ -57,7 +57,8 @@ public final class MediaService {
                 new MediaRights(node, index, views),
                 new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis, packetRoundTrips));
         fetcher = new MediaFetcher(context);
-        forwardVerifier = new ForwardVerifier(node.scheduler(), context.rights());
+        forwardVerifier = new ForwardVerifier(context, index, fetcher);
+        context.rights().setVerificationListener(forwardVerifier::enqueueFile);
         node.rooms().setMediaUriListener(this::addCitations);
         node.rooms().addErasureListener(this::removeCitations);
         node.store().scanPrefix(Table.MEDIA_DELETIONS.createKey(), (key, _) -> {
@@ -100,6 +101,11 @@ public final class MediaService {
         return index.hasVerifiedCitation(id);
     }
 
+    /** Returns whether any event that is not erased cites the file, verified or not. */
+    public boolean hasCitation(MediaId id) {
+        return !index.listCitationsAfter(id, null, 1).isEmpty();
+    }
+
     /** Returns the cost. */
     public long handleMessage(Connection connection, MediaMessage message) {
         return switch (message) {
@@ -134,14 +140,9 @@ public final class MediaService {
     private void addCitations(Room room, StoredEvent event) {
         for (MediaId id : CitationIndex.listCitedFiles(event.getBody())) {
             Citation citation = new Citation(id, room, event.getPosition());
-            String uploader = context.files().findUploader(id);
-            boolean isUploader = event.getSender().equals(uploader);
+            boolean isUploader = event.getSender().equals(context.files().findUploader(id));
             index.putCitation(citation, isUploader);
-            if (!isUploader
-                    && (uploader != null
-                            || Identifiers.isUserOfServer(
-                                    event.getSender(), context.node().getServerName()))) {
-                // A forwarded file must outlast the erasure of the original. Views cannot be read during an append.
+            if (!isUploader) {
                 forwardVerifier.enqueueCitation(citation);
             }
         }
@@ -153,7 +154,11 @@ public final class MediaService {
             boolean wasVerified = index.isVerified(citation);
             index.deleteCitation(citation);
             fetcher.failFetch(citation, "the event that cited the file is erased");
-            if (wasVerified && !isCited(id)) {
+            // An upload whose uploader is unknown has no verified citation, but is on the disk.
+            boolean mayBeUpload = context.files().findUploader(id) == null
+                    && Identifiers.isUserOfServer(
+                            formerBody.sender(), context.node().getServerName());
+            if (wasVerified ? !isCited(id) : mayBeUpload && !hasCitation(id)) {
                 context.node().store().put(createDeletionKey(id), new byte[0]);
                 deleteAfterSync(id);
             }

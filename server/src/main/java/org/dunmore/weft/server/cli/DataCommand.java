@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.recovery.DataLoss;
-import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PemFiles;
@@ -19,7 +20,7 @@ import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.DataVerifier;
 import org.dunmore.weft.server.storage.Database;
-import org.dunmore.weft.server.storage.StorageException;
+import org.dunmore.weft.server.storage.OverlayStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,6 +30,8 @@ import picocli.CommandLine.Spec;
 /** The commands that copy or check a data directory. */
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 abstract class DataCommand implements Callable<Integer> {
+    private static final int MAX_NAMED_UPLOAD_COUNT = 10;
+
     @Spec
     CommandSpec spec;
 
@@ -51,6 +54,29 @@ abstract class DataCommand implements Callable<Integer> {
         return uploadCount == 0 ? content : content + " (uploaded files: " + uploadCount + ")";
     }
 
+    /** Returns a line that names the uploads which the database in {@code directory} lists but has no file for, or "". */
+    private static String describeMissingUploads(Path directory, ServerConfig config) {
+        List<MediaId> ids;
+        try (Database database = Database.openForSalvage(directory)) {
+            ids = new MediaDirectory(directory).listMissingUploads(new OverlayStore(database), config.media());
+        }
+        return ids.isEmpty()
+                ? ""
+                : "\nWarning: " + ids.size() + " uploaded files are missing from media/uploads, such as "
+                        + ids.subList(0, Math.min(ids.size(), MAX_NAMED_UPLOAD_COUNT))
+                        + "; copy them from another backup, or they stay lost unless another server has them";
+    }
+
+    /** Without this, a directory that cannot be searched would seem to hold no database. */
+    private static void requireAccess(Path directory) {
+        if (!Files.notExists(directory.resolve("CURRENT"))
+                && !Files.isReadable(directory.resolve("CURRENT"))
+                && !Files.isRegularFile(directory)) {
+            throw new ConfigException("the user " + System.getProperty("user.name") + " has no permission to read "
+                    + directory + "; change its owner with \"chown -R\"");
+        }
+    }
+
     /** Returns a new directory beside {@code target}, so that {@code target} itself is never incomplete. */
     private static Path createStagingDirectory(Path target) throws IOException {
         Path absolute = target.toAbsolutePath().normalize();
@@ -64,7 +90,9 @@ abstract class DataCommand implements Callable<Integer> {
         @Override
         String executeCommand(ServerConfig config) throws IOException {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
-            return "Verified " + verifyDirectory(config.dataDirectory(), config);
+            requireAccess(config.dataDirectory());
+            return "Verified " + verifyDirectory(config.dataDirectory(), config)
+                    + describeMissingUploads(config.dataDirectory(), config);
         }
     }
 
@@ -75,6 +103,7 @@ abstract class DataCommand implements Callable<Integer> {
 
         @Override
         String executeCommand(ServerConfig config) throws IOException {
+            FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             TextFiles.requireAbsent(target);
             if (target.toAbsolutePath().normalize().startsWith(config.dataDirectory())) {
                 throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
@@ -86,7 +115,7 @@ abstract class DataCommand implements Callable<Integer> {
                 new MediaDirectory(config.dataDirectory()).copyUploads(staging);
                 String content = verifyDirectory(staging, config);
                 DataDirectories.renameDirectory(staging, target);
-                return "Saved " + content + " in " + target;
+                return "Saved " + content + " in " + target + describeMissingUploads(target, config);
             } finally {
                 DataDirectories.deleteDirectory(staging);
             }
@@ -111,6 +140,7 @@ abstract class DataCommand implements Callable<Integer> {
 
         @Override
         String executeCommand(ServerConfig config) throws IOException {
+            requireAccess(source);
             if (!Database.hasDatabase(source)) {
                 throw new ConfigException(source + " is not a directory from \"weft backup\"");
             }
@@ -124,11 +154,12 @@ abstract class DataCommand implements Callable<Integer> {
                 DataDirectories.copyFiles(source, staging);
                 new MediaDirectory(source).copyUploads(staging);
                 String message = "Restored " + verifyDirectory(staging, config);
+                String warning;
                 try (Database database = new Database(staging)) {
                     database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
-                    if (!tryCopyDeactivations(dataDirectory, database)) {
-                        message += "; repeat each \"weft user deactivate\" that followed the backup";
-                    }
+                    ReplacedData replaced = new ReplacedData(dataDirectory, database, config.media());
+                    warning = replaced.copyLaterChanges();
+                    replaced.copyMissingUploads(staging);
                 }
                 if (Files.exists(dataDirectory)) {
                     Database.requireUnlocked(dataDirectory);
@@ -137,22 +168,9 @@ abstract class DataCommand implements Callable<Integer> {
                     message += "; the previous data is in " + previous;
                 }
                 DataDirectories.renameDirectory(staging, dataDirectory);
-                return message;
+                return message + warning + describeMissingUploads(dataDirectory, config);
             } finally {
                 DataDirectories.deleteDirectory(staging);
-            }
-        }
-
-        /** Returns false if the data in {@code dataDirectory} is missing or damaged. */
-        private static boolean tryCopyDeactivations(Path dataDirectory, Database restored) {
-            if (!Database.hasDatabase(dataDirectory)) {
-                return false;
-            }
-            try {
-                restored.copyRows(dataDirectory, Accounts::copyDeactivations);
-                return true;
-            } catch (ConfigException | StorageException _) {
-                return false;
             }
         }
     }

@@ -56,7 +56,14 @@ public final class MediaApi implements AutoCloseable {
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         thumbnails = new Thumbnails(store, thumbnailWorker);
-        new UploadExpiry(context, ledger, store, service).scheduleSweep();
+        UploadExpiry expiry = new UploadExpiry(
+                context.eventLoop(),
+                ledger,
+                store,
+                this::isCited,
+                () -> context.gateway().getRecovery().getStatus().recovering());
+        expiry.adoptUnlistedUploads(directory);
+        expiry.scheduleSweep();
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -93,6 +100,13 @@ public final class MediaApi implements AutoCloseable {
     @Override
     public void close() {
         workers.forEach(MediaWorker::close);
+    }
+
+    /** Without a known uploader, no citation is verified until a peer supplies the manifest. */
+    private boolean isCited(UploadLedger.Entry entry) {
+        return entry.userId().equals(UploadLedger.UNKNOWN_UPLOADER)
+                ? service.hasCitation(entry.id())
+                : service.isCited(entry.id());
     }
 
     private CompletableFuture<Response> downloadFile(Request request, Session session) {

@@ -8,10 +8,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 
 /** The attachments in a data directory or a backup. */
@@ -57,7 +59,7 @@ public record MediaDirectory(Path dataDirectory) {
         for (Path file : files) {
             DataDirectories.createPrivateDirectory(target);
             try {
-                DurableFiles.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+                DataDirectories.copyFile(file, target);
             } catch (NoSuchFileException _) {
                 // The file was erased after the listing.
             }
@@ -71,9 +73,8 @@ public record MediaDirectory(Path dataDirectory) {
     public int verifyUploads() throws IOException {
         List<Path> paths = listUploads();
         for (Path path : paths) {
-            try (MediaFile file = MediaFile.openForReading(path)) {
-                MediaManifest manifest = file.readManifest(new MediaId(String.valueOf(path.getFileName())));
-                requireRule(file.findValidLength(manifest) == manifest.length(), "a block does not match its hash");
+            try {
+                verifyUpload(path);
             } catch (MalformedDataException e) {
                 throw new ConfigException(
                         "the upload " + dataDirectory.relativize(path) + " is damaged: " + e.getMessage()
@@ -82,6 +83,60 @@ public record MediaDirectory(Path dataDirectory) {
             }
         }
         return paths.size();
+    }
+
+    /** Returns the uploads that {@code store} lists and this directory lacks. */
+    public List<MediaId> listMissingUploads(KeyValueStore store, MediaConfig config) {
+        return new UploadLedger(store, config)
+                .listEntries(null, Integer.MAX_VALUE).stream()
+                        .map(UploadLedger.Entry::id)
+                        .filter(id -> !Files.exists(getUploads().resolve(id.text())))
+                        .toList();
+    }
+
+    /** Adds to {@code target} the uploads that only {@code source} lists. */
+    public static void copyUploadEntries(KeyValueStore source, KeyValueStore target, MediaConfig config) {
+        UploadLedger targetLedger = new UploadLedger(target, config);
+        new UploadLedger(source, config)
+                .listEntries(null, Integer.MAX_VALUE).stream()
+                        .filter(entry -> targetLedger.findEntry(entry.id()) == null)
+                        .forEach(targetLedger::addEntry);
+    }
+
+    /** Copies those of the uploads {@code ids} that are intact in {@code source}. */
+    public void copyIntactUploads(MediaDirectory source, List<MediaId> ids) throws IOException {
+        for (MediaId id : ids) {
+            Path path = source.getUploads().resolve(id.text());
+            if (isIntact(path)) {
+                DataDirectories.createPrivateDirectory(getUploads());
+                DataDirectories.copyFile(path, getUploads());
+                DurableFiles.syncPath(getUploads());
+            }
+        }
+    }
+
+    List<MediaId> listUploadIds() throws IOException {
+        return listUploads().stream()
+                .map(path -> String.valueOf(path.getFileName()))
+                .filter(MediaId.PATTERN.asMatchPredicate())
+                .map(MediaId::new)
+                .toList();
+    }
+
+    private static boolean isIntact(Path path) {
+        try {
+            verifyUpload(path);
+            return true;
+        } catch (IOException | MalformedDataException _) {
+            return false;
+        }
+    }
+
+    private static void verifyUpload(Path path) throws IOException {
+        try (MediaFile file = MediaFile.openForReading(path)) {
+            MediaManifest manifest = file.readManifest(new MediaId(String.valueOf(path.getFileName())));
+            requireRule(file.findValidLength(manifest) == manifest.length(), "a block does not match its hash");
+        }
     }
 
     private List<Path> listUploads() throws IOException {

@@ -54,7 +54,7 @@ final class MediaStore implements MediaFiles {
     @Override
     public @Nullable String findUploader(MediaId id) {
         UploadLedger.Entry entry = ledger.findEntry(id);
-        return entry == null ? null : entry.userId();
+        return entry == null || entry.userId().equals(UploadLedger.UNKNOWN_UPLOADER) ? null : entry.userId();
     }
 
     @Override

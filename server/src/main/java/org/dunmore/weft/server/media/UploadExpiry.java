@@ -1,38 +1,65 @@
 package org.dunmore.weft.server.media;
 
+import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.federation.media.MediaService;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.wire.MediaId;
-import org.dunmore.weft.server.ServerContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Deletes the uploads that no event has cited within {@link #LIFETIME}. */
-record UploadExpiry(ServerContext context, UploadLedger ledger, MediaStore store, MediaService service) {
+/** Deletes the uploads that no event has cited within {@link #LIFETIME}. It counts sweeps, because the clock may step. */
+record UploadExpiry(
+        EventLoop eventLoop,
+        UploadLedger ledger,
+        MediaStore store,
+        Predicate<UploadLedger.Entry> isCited,
+        BooleanSupplier isRecovering) {
+    private static final Logger LOG = LoggerFactory.getLogger(UploadExpiry.class);
     private static final Duration LIFETIME = Duration.ofDays(7);
     private static final Duration SWEEP_INTERVAL = Duration.ofHours(1);
     private static final Duration SLICE_INTERVAL = Duration.ofMillis(200);
     private static final int SLICE_ENTRY_COUNT = 64;
+
+    /** Gives an entry to each file in {@code directory} that has none, so that it expires too. Call it before any upload. */
+    void adoptUnlistedUploads(MediaDirectory directory) {
+        try {
+            for (MediaId id : directory.listUploadIds()) {
+                if (ledger.findEntry(id) == null) {
+                    ledger.addEntry(new UploadLedger.Entry(id, UploadLedger.UNKNOWN_UPLOADER, 0, 0, 0));
+                }
+            }
+        } catch (IOException e) {
+            LOG.error("cannot list {}", directory.getUploads(), e);
+        }
+    }
 
     void scheduleSweep() {
         scheduleSlice(null, SWEEP_INTERVAL);
     }
 
     private void scheduleSlice(@Nullable MediaId previousId, Duration delay) {
-        var _ = context.eventLoop().schedule(() -> sweepSlice(previousId), delay.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = eventLoop.schedule(() -> sweepSlice(previousId), delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private void sweepSlice(@Nullable MediaId previousId) {
         List<UploadLedger.Entry> entries = ledger.listEntries(previousId, SLICE_ENTRY_COUNT);
         // A restored server may have yet to fetch the citing events.
-        if (entries.isEmpty() || context.gateway().getRecovery().getStatus().recovering()) {
+        if (entries.isEmpty() || isRecovering.getAsBoolean()) {
             scheduleSweep();
             return;
         }
-        long minUploadedMillis = context.time().getWallMillis() - LIFETIME.toMillis();
         for (UploadLedger.Entry entry : entries) {
-            if (entry.uploadedMillis() < minUploadedMillis && !service.isCited(entry.id())) {
+            if (isCited.test(entry)) {
+                continue;
+            }
+            if (entry.uncitedSweepCount() < LIFETIME.dividedBy(SWEEP_INTERVAL)) {
+                ledger.countUncitedSweep(entry);
+            } else {
                 var _ = store.deleteFile(entry.id());
             }
         }

@@ -20,7 +20,15 @@ final class UploadLedger {
     /** The account of all users together. */
     private static final String SERVER_ACCOUNT = "";
 
-    record Entry(MediaId id, String userId, long chargedBytes, long uploadedMillis) {}
+    /** The uploader of a file whose entry a crash or a backup has missed. */
+    static final String UNKNOWN_UPLOADER = "?";
+
+    /**
+     * One upload.
+     *
+     * @param uncitedSweepCount how many sweeps of {@link UploadExpiry} have found no citation
+     */
+    record Entry(MediaId id, String userId, long chargedBytes, long uploadedMillis, int uncitedSweepCount) {}
 
     private final KeyValueStore store;
     private final MediaConfig config;
@@ -53,14 +61,24 @@ final class UploadLedger {
     }
 
     void addEntry(Entry entry) {
+        storeEntry(entry);
+        addUsage(entry.userId, entry.chargedBytes);
+    }
+
+    void countUncitedSweep(Entry entry) {
+        storeEntry(new Entry(
+                entry.id, entry.userId, entry.chargedBytes, entry.uploadedMillis, entry.uncitedSweepCount + 1));
+    }
+
+    private void storeEntry(Entry entry) {
         store.put(
                 createEntryKey(entry.id),
                 new ByteWriter()
                         .writeString(entry.userId)
                         .writeLong(entry.chargedBytes)
                         .writeLong(entry.uploadedMillis)
+                        .writeVarint(entry.uncitedSweepCount)
                         .toByteArray());
-        addUsage(entry.userId, entry.chargedBytes);
     }
 
     void removeEntry(MediaId id) {
@@ -78,7 +96,12 @@ final class UploadLedger {
             return null;
         }
         ByteReader reader = new ByteReader(value);
-        return new Entry(id, reader.readTrustedString(), reader.readLong(), reader.readLong());
+        return new Entry(
+                id,
+                reader.readTrustedString(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.getRemaining() == 0 ? 0 : reader.readVarint());
     }
 
     /** Returns up to {@code maxCount} entries that follow {@code previousId}, or the first ones if it is null. */

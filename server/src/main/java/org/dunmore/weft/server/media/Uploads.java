@@ -103,7 +103,7 @@ final class Uploads {
                     .whenComplete((_, _) -> releaseResources())
                     .thenApply(id -> {
                         ledger.addEntry(new UploadLedger.Entry(
-                                id, userId, reservedBytes, context.time().getWallMillis()));
+                                id, userId, reservedBytes, context.time().getWallMillis(), 0));
                         return Response.fromJson(Map.of("content_uri", "mxc://" + context.serverName() + "/" + id));
                     });
         }

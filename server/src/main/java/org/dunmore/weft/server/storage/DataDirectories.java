@@ -30,10 +30,19 @@ public final class DataDirectories {
         createPrivateDirectory(target);
         for (Path file : listEntries(source)) {
             if (Files.isRegularFile(file)) {
-                syncPath(Files.copy(file, target.resolve(file.getFileName())));
+                copyFile(file, target);
             }
         }
         syncPath(target);
+    }
+
+    /** Copies and syncs {@code file}. The copy has the default mode, so that of a write-protected backup is writable. */
+    public static void copyFile(Path file, Path targetDirectory) throws IOException {
+        Path copy = targetDirectory.resolve(file.getFileName());
+        try (InputStream input = Files.newInputStream(file)) {
+            Files.copy(input, copy);
+        }
+        syncPath(copy);
     }
 
     /**

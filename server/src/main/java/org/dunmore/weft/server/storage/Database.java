@@ -2,6 +2,7 @@ package org.dunmore.weft.server.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -67,7 +68,9 @@ public final class Database implements AutoCloseable {
     private final CompactionDeferral compactionDeferral = new CompactionDeferral(System.nanoTime());
     private @Nullable WriteBatch reusedBatch;
     private @Nullable CommitMarker marker;
-    private boolean copied;
+    private final RunHistory history;
+    private final boolean copied;
+    private final boolean mayLackWrites;
     private volatile boolean closing;
     private long lastCheckpointNumber;
 
@@ -81,7 +84,7 @@ public final class Database implements AutoCloseable {
     }
 
     private Database(Path directory, Mode mode) {
-        boolean readOnly = mode == Mode.VERIFY;
+        boolean readOnly = mode == Mode.VERIFY || mode == Mode.SALVAGE;
         this.directory = directory;
         valueLog = new ValueLog(directory);
         CommitMarker.Content confirmed;
@@ -112,14 +115,22 @@ public final class Database implements AutoCloseable {
         }
         try {
             int version = readFormatVersion();
-            openValueLog(readOnly);
+            if (mode != Mode.SALVAGE) {
+                openValueLog(readOnly);
+            }
             String damage = describeLogDamage(confirmed, logDamaged && version > 0);
+            history = RunHistory.readFrom(new OverlayStore(this), rocks.getLatestSequenceNumber(), readDatabaseId());
+            copied = confirmed != null && isCopy(confirmed);
+            mayLackWrites = damage != null || copied || (confirmed == null && version > 0);
             if (mode == Mode.SERVE) {
-                prepareForWrites(version, confirmed, damage);
-            } else if (damage != null) {
+                prepareForWrites(version, damage);
+            } else if (damage != null && mode != Mode.SALVAGE) {
                 throw new ConfigException(
                         damage + "; a start continues without them, and fetches the events that other servers hold");
             }
+        } catch (IOException e) {
+            close();
+            throw new StorageException("cannot open data_directory " + directory, e);
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -131,9 +142,18 @@ public final class Database implements AutoCloseable {
         return new Database(directory, Mode.VERIFY);
     }
 
+    /**
+     * Opens an existing database without changing any file, even if its logs are damaged. Rows, texts and packs cannot be
+     * read, because they may be in the value log.
+     */
+    public static Database openForSalvage(Path directory) {
+        return new Database(directory, Mode.SALVAGE);
+    }
+
     /** Applies {@link #purgeDeletedData} to a copy of a checkpoint, which stays a backup. */
     public static void purgeBackup(Path directory) {
         try (Database database = new Database(directory, Mode.PURGE)) {
+            database.applyWrites(database.history::endRun);
             database.purgeDeletedData();
         }
     }
@@ -145,18 +165,24 @@ public final class Database implements AutoCloseable {
 
     /** Stores that data is missing. The server reports that until it has compared its rooms with other servers. */
     public void recordDataLoss(DataLoss.Cause cause) {
-        OverlayStore store = new OverlayStore(this);
-        new DataLoss(cause, System.currentTimeMillis()).writeTo(store);
-        writeBatch(store.copyWrites(), true);
+        applyWrites(new DataLoss(cause, System.currentTimeMillis())::writeTo);
     }
 
-    /** Durably applies the writes of {@code copier}, whose arguments are the intact store in {@code source} and this one. */
-    public void copyRows(Path source, BiConsumer<KeyValueStore, KeyValueStore> copier) {
-        try (Database sourceDatabase = openForVerification(source)) {
-            OverlayStore store = new OverlayStore(this);
-            copier.accept(new OverlayStore(sourceDatabase), store);
-            writeBatch(store.copyWrites(), true);
-        }
+    /** Returns the history at the time of opening. */
+    public RunHistory getHistory() {
+        return history;
+    }
+
+    /** Returns whether the directory, at the time of opening, was damaged, a backup or a copy. */
+    public boolean mayLackWrites() {
+        return mayLackWrites;
+    }
+
+    /** Durably applies all writes of {@code writer}, or none if it throws. */
+    public void applyWrites(Consumer<KeyValueStore> writer) {
+        OverlayStore store = new OverlayStore(this);
+        writer.accept(store);
+        writeBatch(store.copyWrites(), true);
     }
 
     /** Returns whether {@code directory} holds a database. */
@@ -429,6 +455,19 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** An opening for writes recreates the file IDENTITY from the manifest. */
+    private String readDatabaseId() throws IOException {
+        Path file = directory.resolve("IDENTITY");
+        return Files.exists(file)
+                ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
+                : "";
+    }
+
+    private boolean isCopy(CommitMarker.Content confirmed) throws IOException {
+        return !Files.exists(directory.resolve("IDENTITY"))
+                || confirmed.directoryStamp() != CommitMarker.readDirectoryStamp(directory);
+    }
+
     /** Returns 0 for a new database. */
     private int readFormatVersion() {
         byte[] stored = get(Table.FORMAT_VERSION.createKey());
@@ -452,16 +491,20 @@ public final class Database implements AutoCloseable {
     }
 
     /** The loss is durable before the marker changes, and the marker before the version, so a crash here hides nothing. */
-    private void prepareForWrites(int version, CommitMarker.@Nullable Content confirmed, @Nullable String damage) {
+    private void prepareForWrites(int version, @Nullable String damage) {
         if (damage != null) {
             LOG.error("{}. Events that reached another server will be fetched from it", damage);
-            recordDataLoss(DataLoss.Cause.DAMAGED_LOG);
-        } else if (version > MIN_FORMAT_VERSION && !Files.exists(directory.resolve(CommitMarker.FILE_NAME))) {
-            // A backup has no marker.
-            recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
         }
+        // A backup has no marker.
+        boolean isBackup = version > MIN_FORMAT_VERSION && !Files.exists(directory.resolve(CommitMarker.FILE_NAME));
+        applyWrites(store -> {
+            history.startRun(store, mayLackWrites);
+            if (damage != null || isBackup) {
+                DataLoss.Cause cause = damage != null ? DataLoss.Cause.DAMAGED_LOG : DataLoss.Cause.RESTORED_BACKUP;
+                new DataLoss(cause, System.currentTimeMillis()).writeTo(store);
+            }
+        });
         try {
-            copied = confirmed != null && confirmed.directoryStamp() != CommitMarker.readDirectoryStamp(directory);
             marker = new CommitMarker(directory);
             marker.writeSequenceNumber(rocks.getLatestSequenceNumber());
             marker.syncFile();
@@ -488,6 +531,7 @@ public final class Database implements AutoCloseable {
     private enum Mode {
         SERVE,
         VERIFY,
+        SALVAGE,
         PURGE
     }
 

@@ -29,6 +29,7 @@ class FileOwnershipTest extends FederationFixture {
         Path newDirectory = serverDirectory.resolve("new");
         List<Runnable> commands = List.of(
                 () -> runOn("north", "verify"),
+                () -> runOn("north", "backup", newDirectory),
                 () -> runOn("north", "restore", backup),
                 () -> runOn("north", "server"),
                 () -> LocalFederation.runCommand("init", "east", "--dir", newDirectory),

@@ -24,7 +24,10 @@ import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MediaTest extends FederationFixture {
     private static final HttpClient HTTP =
@@ -109,6 +112,79 @@ class MediaTest extends FederationFixture {
         waitUntil(() -> listFiles("north").isEmpty());
         awaitEqualRooms();
         assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+    }
+
+    /** Nobody opens the file before the original is erased. With {@code restarts}, a stop interrupts the fetch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unopenedForwardsOutlastTheOriginal(boolean restarts) throws Exception {
+        JsonClient bob = addSouth();
+        JsonClient carol = federation.registerUser("south", "carol");
+        String bobRoomId = TrainingRun.createRoom(bob, "first forward");
+        TrainingRun.joinRoom(carol, bobRoomId, "south");
+        String uri = uploadFile(alice, CONTENT);
+        String eventId = citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        if (restarts) {
+            federation.stopServer("north");
+        }
+        String forwardId = citeFile(bob, bobRoomId, uri);
+        citeFile(carol, TrainingRun.createRoom(carol, "second forward"), uri);
+        if (restarts) {
+            federation.stopServer("south");
+            federation.startServer("north");
+            federation.startServer("south");
+        }
+        waitUntil(() -> listFiles("south").stream().anyMatch(file -> uri.endsWith("/" + file.getFileName())));
+
+        redactEvent(eventId);
+        waitUntil(() -> listFiles("north").isEmpty());
+        awaitEqualRooms();
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+        bob.sendRequest("PUT", "/rooms/" + bobRoomId + "/redact/" + forwardId + "/1", Map.of());
+        runOn("south", "erase");
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void missingUploadsAreReportedAndARestoreKeepsThoseOfTheReplacedData() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        String name = String.valueOf(listFiles("north").getFirst().getFileName());
+        Path backup = directory.resolve("backup");
+        assertThat(runOn("north", "backup", backup)).doesNotContain("missing");
+        Files.delete(backup.resolve("media/uploads").resolve(name));
+        String laterUri = uploadFile(alice, CONTENT);
+        federation.stopServer("north");
+
+        assertThat(runOn("north", "restore", backup)).doesNotContain("missing");
+        federation.startServer("north");
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(alice, laterUri).body()).isEqualTo(CONTENT);
+
+        Files.delete(getMediaDirectory("north").resolve("uploads").resolve(name));
+        String[] expected = {"1 uploaded files are missing", name};
+        assertThat(runOn("north", "backup", directory.resolve("second"))).contains(expected);
+        federation.stopServer("north");
+        assertThat(runOn("north", "verify")).contains(expected);
+        assertThat(runOn("north", "restore", backup)).contains(expected);
+    }
+
+    /** A backup copies the uploads after its checkpoint, so it can hold a file without its ledger entry. */
+    @Test
+    void erasureDeletesAnUploadWithoutALedgerEntry() throws Exception {
+        Path backup = directory.resolve("backup");
+        runOn("north", "backup", backup);
+        String uri = uploadFile(alice, CONTENT);
+        federation.stopServer("north");
+        Files.move(getMediaDirectory("north"), backup.resolve("media"));
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        runOn("north", "restore", backup);
+        federation.startServer("north");
+        assertThat(listFiles("north")).hasSize(1);
+
+        redactEvent(citeFile(alice, roomId, uri));
+        waitUntil(() -> listFiles("north").isEmpty());
     }
 
     @Test

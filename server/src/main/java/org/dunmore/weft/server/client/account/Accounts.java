@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.account;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.http.MatrixException;
@@ -59,6 +61,18 @@ public final class Accounts {
                 targetAccounts.put(account, account.get("user_id").stringValue());
             }
         });
+    }
+
+    /** Makes the accounts, logins and registration tokens of a stopped server, {@code target}, those of {@code source}. */
+    public static void copyCredentials(KeyValueStore source, KeyValueStore target) {
+        for (Table table : List.of(Table.ACCOUNTS, Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS)) {
+            List<byte[]> keys = new ArrayList<>();
+            target.scanPrefix(table.createKey(), (key, _) -> keys.add(key));
+            keys.forEach(target::delete);
+            source.copyPrefix(table.createKey(), target);
+        }
+        // A device's number identifies its transactions, so none may be issued twice.
+        new Counter(target, Devices.COUNTER_NAME).raiseValue(new Counter(source, Devices.COUNTER_NAME).getValue());
     }
 
     /** Creates an account for the operator, even one that stored history names, and returns the user ID. */

@@ -23,6 +23,8 @@ public final class Devices {
     /** A further login deletes the device with the oldest login. */
     static final int MAX_DEVICES_PER_USER = 100;
 
+    static final String COUNTER_NAME = "device";
+
     private static final int MAX_CACHED_SESSIONS = 16_384;
     private static final int TOKEN_BYTES = 24;
     private static final int DEVICE_ID_BYTES = 6;
@@ -37,7 +39,7 @@ public final class Devices {
         time = context.time();
         devices = new JsonTable(context.store(), Table.DEVICES);
         tokens = new JsonTable(context.store(), Table.ACCESS_TOKENS);
-        deviceNumbers = new Counter(context.store(), "device");
+        deviceNumbers = new Counter(context.store(), COUNTER_NAME);
     }
 
     /** Returns the session of the request's access token, or throws {@link MatrixException}. */

@@ -23,7 +23,12 @@ public final class Counter {
     }
 
     public long incrementAndGet() {
-        store.put(key, new ByteWriter(10).writeVarint(++value).toByteArray());
+        raiseValue(value + 1);
         return value;
+    }
+
+    public void raiseValue(long minValue) {
+        value = Math.max(value, minValue);
+        store.put(key, new ByteWriter(10).writeVarint(value).toByteArray());
     }
 }

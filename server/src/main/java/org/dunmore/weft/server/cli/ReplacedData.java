@@ -1,0 +1,96 @@
+package org.dunmore.weft.server.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.config.MediaConfig;
+import org.dunmore.weft.server.media.MediaDirectory;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.OverlayStore;
+import org.dunmore.weft.server.storage.RunHistory.Relation;
+
+/** The data directory that a restore replaces, as the source of what followed the backup and no peer can return. */
+record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) {
+    /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
+    String copyLaterChanges() {
+        if (!Database.hasDatabase(directory)) {
+            return formatWarning("there is no previous data");
+        }
+        try (Database replaced = Database.openForSalvage(directory)) {
+            return copyFrom(replaced);
+        } catch (RuntimeException e) {
+            // Damaged data can fail in any way, and must not prevent the restore.
+            return formatWarning("the previous data cannot be read (" + e.getMessage() + ")");
+        }
+    }
+
+    /** Copies the uploads that the restored data in {@code target} lists but lacks, where this directory has them. */
+    void copyMissingUploads(Path target) throws IOException {
+        MediaDirectory media = new MediaDirectory(target);
+        media.copyIntactUploads(
+                new MediaDirectory(directory), media.listMissingUploads(new OverlayStore(restored), mediaConfig));
+    }
+
+    private String copyFrom(Database replaced) {
+        KeyValueStore source = new OverlayStore(replaced);
+        byte[] ownerKey = Table.DATA_OWNER.createKey();
+        if (!Arrays.equals(source.get(ownerKey), new OverlayStore(restored).get(ownerKey))) {
+            return formatWarning("the previous data is not this server's");
+        }
+        Relation relation = replaced.getHistory().compareWith(restored.getHistory());
+        boolean continues = relation == Relation.CONTINUATION || relation == Relation.PARTIAL_CONTINUATION;
+        // Separate batches, so that a damaged table costs only its own part.
+        restored.applyWrites(target -> {
+            source.copyPrefix(Table.REVOCATIONS.createKey(), target);
+            source.copyPrefix(Table.ERASURE_CODES.createKey(), target);
+            copyDescriptors(source, target, continues);
+        });
+        restored.applyWrites(target -> {
+            if (continues) {
+                Accounts.copyCredentials(source, target);
+                replaced.getHistory().replaceHistory(target, replaced.mayLackWrites());
+            } else if (relation == Relation.DIVERGED) {
+                Accounts.copyDeactivations(source, target);
+            }
+        });
+        if (relation == Relation.PREDECESSOR) {
+            return formatWarning("the previous data is older than the backup");
+        }
+        restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
+        if (!continues) {
+            return formatWarning(
+                    "the previous data does not continue the backup, so only its deactivations, revocations,"
+                            + " erasure codes and uploads are kept");
+        }
+        return relation == Relation.CONTINUATION && !replaced.mayLackWrites()
+                ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
+                : formatWarning("accounts, logins, tokens, revocations and uploads are kept from the previous data, but"
+                        + " that may itself have lost changes");
+    }
+
+    /** A later generation of a server's certificate replaces its key. */
+    private static void copyDescriptors(KeyValueStore source, KeyValueStore target, boolean sourceIsNewer) {
+        source.scanPrefix(Table.DESCRIPTORS.createKey(), (key, value) -> {
+            byte[] known = target.get(key);
+            if (sourceIsNewer || known == null || readGeneration(value) > readGeneration(known)) {
+                target.put(key, value);
+            }
+            return true;
+        });
+    }
+
+    private static long readGeneration(byte[] descriptor) {
+        return ServerCertificate.readTrusted(new ByteReader(descriptor)).generation();
+    }
+
+    private static String formatWarning(String reason) {
+        return "\nWarning: " + reason + ". Repeat each \"weft user deactivate\", \"weft user reset-password\","
+                + " \"weft token delete\" and \"weft key announce-revocation\" that followed the backup. Later password"
+                + " changes, logouts and reactivations may be undone too";
+    }
+}

@@ -1,0 +1,187 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.OverlayStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A restore keeps the changes of access that followed its backup, or warns. */
+class RestoreAccessTest extends FederationFixture {
+    private static final String WARNING = "Repeat each \"weft user deactivate\"";
+
+    @Test
+    void keepsPasswordsLoginsAndReactivationsThroughRepeatedRestores() {
+        federation.registerUser("north", "bob");
+        runOn("north", "user", "deactivate", "bob");
+        JsonClient carol = federation.registerUser("north", "carol");
+        String oldPassword = setPassword("reset-password", "alice");
+        JsonClient oldSession = logIn("alice", oldPassword);
+        createBackup("first");
+        String newPassword = setPassword("reset-password", "alice");
+        createBackup("second");
+        carol.post("/logout", Map.of());
+        JsonClient bob = logIn("bob", setPassword("reactivate", "bob"));
+
+        for (String backup : List.of("first", "second", "first")) {
+            assertThat(restoreBackup(backup)).doesNotContain("Warning");
+            federation.startServer("north");
+            assertThatThrownBy(() -> logIn("alice", oldPassword)).hasMessageContaining("password is wrong");
+            for (JsonClient session : List.of(oldSession, carol)) {
+                assertThatThrownBy(() -> session.get("/account/whoami")).hasMessageContaining("token is not valid");
+            }
+            assertThat(logIn("alice", newPassword).get("/account/whoami").toString())
+                    .contains("@alice:north");
+            assertThat(bob.get("/account/whoami").toString()).contains("@bob:north");
+        }
+    }
+
+    @Test
+    void keepsRevocationsKeysErasureCodesAndDeletedTokens() throws Exception {
+        JsonClient admin = federation.createAdminClient("north");
+        JsonNode token = admin.post("/registration_tokens", Map.of("use_count", 1, "lifetime_hours", 1));
+        createBackup("first");
+        admin.post("/registration_tokens/delete", Map.of("token", token.path("token")));
+        federation.addServer("south");
+        federation.stopServer("south");
+        Path revocation = directory.resolve("south.revocation");
+        LocalFederation.runCommand(
+                "federation",
+                "revoke",
+                "south",
+                "--generation",
+                1,
+                "--output",
+                revocation,
+                "--dir",
+                federation.getRootDirectory());
+        runOn("north", "key", "announce-revocation", revocation);
+        runOn("north", "erase", "--accept", "$" + "A".repeat(43));
+        federation.stopServer("north");
+        List<String> expected = listAccessRows();
+
+        runOn("north", "restore", directory.resolve("first"));
+        assertThat(listAccessRows()).isEqualTo(expected).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "started empty", "zeroed CURRENT", "restored without previous data"})
+    void warnsIfTheReplacedDataLacksAChange(String damage) throws IOException {
+        createBackup("first");
+        runOn("north", "user", "deactivate", "alice");
+        federation.stopServer("north");
+        if (damage.equals("zeroed CURRENT")) {
+            Files.write(getDataDirectory().resolve("CURRENT"), new byte[16]);
+            assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContaining("CURRENT is damaged");
+        } else {
+            DataDirectories.deleteDirectory(getDataDirectory());
+        }
+        if (damage.startsWith("restored")) {
+            runOn("north", "restore", directory.resolve("first"));
+        } else if (damage.equals("started empty")) {
+            federation.startServer("north");
+            federation.stopServer("north");
+        }
+        assertThat(runOn("north", "restore", directory.resolve("first"))).contains("Restored", WARNING);
+    }
+
+    @Test
+    void keepsTheChangesBeforeTheDamageOfALog() throws IOException {
+        createBackup("first");
+        runOn("north", "user", "deactivate", "alice");
+        federation.registerUser("north", "bob");
+        federation.stopServer("north");
+        Path log = DataDirectories.listEntries(getDataDirectory()).stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .toList()
+                .getLast();
+        Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) Files.size(log) - 1));
+
+        assertThat(runOn("north", "restore", directory.resolve("first"))).contains(WARNING);
+        federation.startServer("north");
+        assertThatThrownBy(() -> alice.get("/account/whoami")).hasMessageContaining("token is not valid");
+    }
+
+    /** The replaced data has run since its own restore, but has never held the newer backup's password. */
+    @Test
+    void olderDataDoesNotOverrideANewerBackup() throws IOException {
+        createBackup("first");
+        String password = setPassword("reset-password", "alice");
+        createBackup("second");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(getDataDirectory());
+        runOn("north", "restore", directory.resolve("first"));
+        federation.startServer("north");
+        TrainingRun.sendMessages(alice, roomId, 50);
+
+        assertThat(restoreBackup("second")).contains(WARNING);
+        federation.startServer("north");
+        assertThatThrownBy(() -> alice.get("/account/whoami")).hasMessageContaining("token is not valid");
+        assertThat(logIn("alice", password).get("/account/whoami").toString()).contains("@alice:north");
+    }
+
+    @Test
+    void restoredFilesOfAWriteProtectedBackupAreWritable() throws IOException {
+        createBackup("first");
+        for (Path file : DataDirectories.listEntries(directory.resolve("first"))) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+        }
+        restoreBackup("first");
+        for (Path file : DataDirectories.listEntries(getDataDirectory())) {
+            assertThat(Files.getPosixFilePermissions(file)).contains(PosixFilePermission.OWNER_WRITE);
+        }
+    }
+
+    private Path getDataDirectory() {
+        return directory.resolve("north/data");
+    }
+
+    private void createBackup(String name) {
+        runOn("north", "backup", directory.resolve(name));
+    }
+
+    private String restoreBackup(String name) {
+        federation.stopServer("north");
+        return runOn("north", "restore", directory.resolve(name));
+    }
+
+    private List<String> listAccessRows() {
+        List<String> rows = new ArrayList<>();
+        try (Database database = Database.openForSalvage(getDataDirectory())) {
+            for (Table table :
+                    List.of(Table.REVOCATIONS, Table.DESCRIPTORS, Table.ERASURE_CODES, Table.REGISTRATION_TOKENS)) {
+                new OverlayStore(database)
+                        .scanPrefix(
+                                table.createKey(),
+                                (key, value) -> rows.add(Arrays.toString(key) + Arrays.toString(value)));
+            }
+        }
+        return rows;
+    }
+
+    private String setPassword(String command, String username) {
+        return runOn("north", "user", command, username).strip().substring(username.length() + 1);
+    }
+
+    private JsonClient logIn(String username, String password) {
+        JsonNode login = federation
+                .createClient("north", "")
+                .post("/login", Map.of("type", "m.login.password", "user", username, "password", password));
+        return federation.createClient("north", login.path("access_token").asString());
+    }
+}
