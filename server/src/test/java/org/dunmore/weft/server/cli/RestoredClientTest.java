@@ -69,6 +69,22 @@ class RestoredClientTest extends FederationFixture {
         assertThat(response.get().has("event_id")).isTrue();
     }
 
+    @Test
+    void profileChangeInASplitReachesARoomThatReturnsAfterARestart() throws Exception {
+        federation.stopServer("north");
+        federation.startServer("south");
+        bob.sendRequest("PUT", "/profile/@bob:south/displayname", Map.of("displayname", "Robert"));
+        federation.stopServer("south");
+
+        federation.startServer("north");
+        federation.startServer("south");
+
+        waitUntil(() -> alice.get("/rooms/" + laterRoomId + "/state/m.room.member/@bob:south")
+                .path("displayname")
+                .asString("")
+                .equals("Robert"));
+    }
+
     private JsonNode sendText(String targetRoomId, String transactionId) {
         return bob.sendRequest(
                 "PUT",

@@ -35,12 +35,14 @@ public final class Profiles {
     private final RoomAccess rooms;
     private final RemoteQueries queries;
     private final JsonTable profiles;
+    private final ProfileRecovery recovery;
     private final Map<String, Propagation> propagationsByUser = new HashMap<>();
 
     public Profiles(ServerContext context, RoomAccess rooms, Accounts accounts, RemoteQueries queries) {
         this.rooms = rooms;
         this.queries = queries;
         profiles = new JsonTable(context.store(), Table.PROFILES);
+        recovery = new ProfileRecovery(context, this::updateMemberEvent);
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
             if (!accounts.hasUser(userId)) {
@@ -113,6 +115,7 @@ public final class Profiles {
             routes.admitBulkEvents(session, joinedRooms.size());
             profiles.put(profile, userId);
         }
+        recovery.handleProfileChanged(userId);
         if (joinedRooms.isEmpty()) {
             return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
         }
