@@ -140,7 +140,13 @@ public final class Node implements Protocol, RoomGateway {
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
         bundles = new Bundles(
-                context, peers.getDirectory(), replicator, inviteInbox, memberEvents, () -> requireNonNull(eraser));
+                context,
+                peers.getDirectory(),
+                replicator,
+                inviteInbox,
+                memberEvents,
+                recovery,
+                () -> requireNonNull(eraser));
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);

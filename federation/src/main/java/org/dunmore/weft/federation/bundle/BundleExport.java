@@ -45,6 +45,14 @@ public final class BundleExport {
         cipher = BundleCipher.createForWriting(recipient.key());
         unexaminedRooms = new ArrayDeque<>(bundles.replicator.getReplicas());
         records.add(BundleRecord.createWriterRecord(bundles.context.identity(), cipher));
+        Long ownLossId = bundles.recovery.findLossId();
+        if (ownLossId != null) {
+            records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_REQUEST, ownLossId));
+        }
+        Long recipientLossId = bundles.recoveryRequests.findLossId(serverName);
+        if (recipientLossId != null) {
+            records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_RESPONSE, recipientLossId));
+        }
         bundles.directory.listRecords().stream()
                 .gather(Gatherers.windowFixed(DirectoryRecords.MAX_RECORDS))
                 .forEach(batch -> records.add(BundleRecord.fromMessage(new DirectoryRecords(batch))));

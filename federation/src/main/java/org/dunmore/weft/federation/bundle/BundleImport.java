@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -64,7 +65,12 @@ public final class BundleImport {
     private final Set<RoomId> unreadRoomIds = new LinkedHashSet<>();
     private final List<IncompleteRoom> incompleteRooms = new ArrayList<>();
     private final Map<RoomVersion, Boolean> powerEventCoverage = new HashMap<>();
+    private List<RoomId> listedRoomIds = List.of();
     private @Nullable String writerName;
+
+    /** The ID of this server's data loss that the writer knew of. */
+    private @Nullable Long answeredLossId;
+
     private Message.@Nullable Heads currentRoom;
     private @Nullable OfflinePackImport currentPack;
     private @Nullable String packFailure;
@@ -126,6 +132,10 @@ public final class BundleImport {
         finishRoom();
         unreadRoomIds.forEach(roomId -> incompleteRooms.add(new IncompleteRoom(roomId.toString(), "not read")));
         unreadRoomIds.clear();
+        if (answeredLossId != null && failure == null && incompleteRooms.isEmpty()) {
+            bundles.recovery.recordBundleComparison(
+                    bundles.directory.getPeer(requireNonNull(writerName)), answeredLossId, listedRoomIds);
+        }
         return new Report(
                 writerName,
                 failure,
@@ -156,6 +166,8 @@ public final class BundleImport {
                 bundles.receipts.storePeerAnswers(writer, payload);
             }
             case BundleRecord.PACK -> startPack(writer, record.payload());
+            case BundleRecord.RECOVERY_REQUEST -> applyRecoveryRequest(writer, payload.readLong());
+            case BundleRecord.RECOVERY_RESPONSE -> answeredLossId = payload.readLong();
             case BundleRecord.END -> ended = true;
             default -> {
                 // A record of a later version is skipped.
@@ -178,11 +190,23 @@ public final class BundleImport {
         return certificate.name();
     }
 
+    /** After a loss, the writer may also lack rooms that it has left. Its heads, which follow, say what it still holds. */
+    private void applyRecoveryRequest(String writer, long lossId) {
+        if (!Objects.equals(bundles.recoveryRequests.findLossId(writer), lossId)) {
+            bundles.recoveryRequests.storeLossId(writer, lossId);
+            bundles.context.rooms().getRooms().stream()
+                    .filter(room -> room.getChains().getOrigins().stream()
+                            .anyMatch(origin -> origin.getCertificate().name().equals(writer)))
+                    .forEach(room -> bundles.holdings.storeHeads(room, writer, List.of()));
+        }
+    }
+
     /** A member that does not list a shared room has lost it, so the return bundle must hold all of it. */
     private void applyRoomList(String writer, List<RoomId> roomIds) {
         if (roomCount > 0) {
             throw new MalformedDataException("the bundle has a second room list");
         }
+        listedRoomIds = roomIds;
         unreadRoomIds.addAll(roomIds);
         roomCount = unreadRoomIds.size();
         for (RoomReplica replica : bundles.replicator.getReplicas()) {

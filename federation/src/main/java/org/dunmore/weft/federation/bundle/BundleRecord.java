@@ -13,12 +13,18 @@ record BundleRecord(int type, byte[] payload) {
     static final int RECEIPTS = 4;
     static final int PACK = 5;
     static final int END = 6;
+    static final int RECOVERY_REQUEST = 7;
+    static final int RECOVERY_RESPONSE = 8;
 
     static BundleRecord createWriterRecord(ServerIdentity writer, BundleCipher cipher) {
         ByteWriter payload =
                 new ByteWriter().writeSizedBytes(writer.certificate().encoded());
         payload.writeBytes(writer.signingKey().sign(cipher.getSignedBytes()));
         return new BundleRecord(WRITER, payload.toByteArray());
+    }
+
+    static BundleRecord fromLossId(int type, long lossId) {
+        return new BundleRecord(type, new ByteWriter().writeLong(lossId).toByteArray());
     }
 
     static BundleRecord fromMessage(Message message) {

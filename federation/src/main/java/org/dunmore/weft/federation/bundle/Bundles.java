@@ -12,6 +12,7 @@ import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ public final class Bundles {
     final MemberEventDelivery memberEvents;
     final Supplier<Eraser> eraser;
     final ErasureReceipts erasureReceipts;
+    final RoomRecovery recovery;
+    final RecoveryRequests recoveryRequests;
     private final InviteInbox inbox;
 
     public Bundles(
@@ -34,6 +37,7 @@ public final class Bundles {
             Replicator replicator,
             InviteInbox inbox,
             MemberEventDelivery memberEvents,
+            RoomRecovery recovery,
             Supplier<Eraser> eraser) {
         this.context = context;
         this.directory = directory;
@@ -41,6 +45,8 @@ public final class Bundles {
         this.inbox = inbox;
         this.memberEvents = memberEvents;
         this.eraser = eraser;
+        this.recovery = recovery;
+        recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
         receipts = new InviteReceipts(context.store(), inbox);

@@ -75,6 +75,8 @@ class UncomparedServerTest {
     @Test
     void staleMemberDoesNotEndTheWaitForAFarMember() {
         Fixture fixture = Fixture.createFixture(simulation, 3);
+        syncDisk(1);
+        syncDisk(2);
         SimulatedServer.Snapshot snapshot = server.takeSnapshot();
         simulation.getServer(2).kill();
         fixture.sendMessage(1);
@@ -93,14 +95,16 @@ class UncomparedServerTest {
     @Test
     void wipedServerThatIsKilledInALeftRoomsRecoveryFinishesIt() {
         Fixture fixture = Fixture.createFixture(simulation, 2);
-        fixture.sendMessages(1, 5000);
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        fixture.sendMessages(0, 5000);
+        simulation.awaitResult(fixture.getUser(1).joinRoom(fixture.roomId(), simulation.getServer(0)));
         fixture.awaitConvergence(0, 1);
         EventId leaveId = fixture.setMembership(1, 1, "leave");
         simulation.runFor(600_000);
         fixture.getNetwork().addLink(simulation.selectServers(0), List.of(server), 256_000, 50, 0);
         fixture.restartServer(1, SimulatedServer::wipeDisk);
         simulation.runUntil(() -> server.findRoom(fixture.roomId()) != null, 20_000, () -> "no event has returned");
-        simulation.runFor(100);
+        syncDisk(1);
         assertThat(fixture.hasEvent(1, leaveId)).isFalse();
 
         fixture.restartServer(1, _ -> {});
@@ -160,6 +164,11 @@ class UncomparedServerTest {
         fixture.splitNetwork(2);
         fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
         return roomId;
+    }
+
+    /** A simulated crash or snapshot may lose the events that no confirmation has followed. */
+    private void syncDisk(int serverIndex) {
+        simulation.awaitResult(simulation.getUser(serverIndex).createRoom("invite"));
     }
 
     /** Advances the monotonic clock of server 1 without the cost of simulating days of dials. */

@@ -191,6 +191,35 @@ class BundleCommandTest extends FederationFixture {
                 .hasMessageContaining("revoked");
     }
 
+    @Test
+    void onlyAReturnBundleEndsARecoveryAndItHoldsALeftRoom() throws Exception {
+        JsonClient bob = addSouth();
+        runOn("south", "backup", directory.resolve("backup"));
+        String leftRoomId = TrainingRun.createRoom(alice, "Left");
+        TrainingRun.joinRoom(bob, leftRoomId, "north");
+        bob.post("/rooms/" + leftRoomId + "/leave", Map.of());
+        LocalFederation.waitUntil(() -> alice.get("/rooms/" + leftRoomId + "/state/m.room.member/@bob:south")
+                .path("membership")
+                .asString()
+                .equals("leave"));
+        disconnectSouth();
+        Path beforeLoss = exportBundle("north", "south");
+        federation.stopServer("south");
+        runOn("south", "restore", directory.resolve("backup"));
+        federation.startServer("south");
+        JsonClient admin = federation.createAdminClient("south");
+
+        assertThatThrownBy(() -> importBundle("south", beforeLoss)).hasMessageContaining(leftRoomId);
+        assertThat(admin.get("/status").at("/recovery/uncompared_servers")).hasToString("[\"north\"]");
+        transferBundle("south", "north");
+        transferBundle("north", "south");
+
+        LocalFederation.waitUntil(
+                () -> !admin.get("/status").at("/recovery/recovering").asBoolean());
+        assertThat(bob.get("/rooms/" + leftRoomId + "/messages?dir=b").path("chunk"))
+                .isNotEmpty();
+    }
+
     /** No server has an address, so only its seeds let south reach another. */
     private void disconnectSouth() throws IOException {
         federation.stopServer("south");
