@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import javax.imageio.stream.ImageInputStream;
+import org.dunmore.weft.server.http.MatrixException;
 
 /**
  * What a thumbnail needs of a JPEG file, and ImageIO does not report.
@@ -22,6 +23,11 @@ record JpegHeader(boolean hasSeveralScans, int orientation) {
     private static final int FIRST_RESTART = 0xFFD0;
     private static final int START_OF_SCAN = 0xFFDA;
     private static final int EXIF_SEGMENT = 0xFFE1;
+    private static final int COLOR_PROFILE_SEGMENT = 0xFFE2;
+
+    /** The decoder holds several copies of the color profile. */
+    private static final int MAX_COLOR_PROFILE_BYTES = 4 << 20;
+
     private static final int FILL_BYTES = 0xFFFF;
     private static final byte[] EXIF_PREFIX = {'E', 'x', 'i', 'f', 0, 0};
     private static final int ORIENTATION_TAG = 0x0112;
@@ -31,6 +37,7 @@ record JpegHeader(boolean hasSeveralScans, int orientation) {
     static JpegHeader read(ImageInputStream input) throws IOException {
         int orientation = 1;
         int sequentialComponentCount = -1;
+        int colorProfileBytes = 0;
         input.seek(2);
         while (true) {
             int marker = input.readUnsignedShort();
@@ -47,6 +54,13 @@ record JpegHeader(boolean hasSeveralScans, int orientation) {
                 return new JpegHeader(Byte.toUnsignedInt(segment[0]) != sequentialComponentCount, orientation);
             } else if (marker == BASELINE_FRAME || marker == EXTENDED_FRAME) {
                 sequentialComponentCount = segment[5];
+            } else if (marker == COLOR_PROFILE_SEGMENT) {
+                colorProfileBytes += segment.length;
+                if (colorProfileBytes > MAX_COLOR_PROFILE_BYTES) {
+                    throw MatrixException.createTooLargeError(
+                            "the image's color profile exceeds the limit for a thumbnail, " + MAX_COLOR_PROFILE_BYTES
+                                    + " bytes");
+                }
             } else if (marker == EXIF_SEGMENT && Arrays.mismatch(segment, EXIF_PREFIX) == EXIF_PREFIX.length) {
                 orientation = readOrientation(
                         ByteBuffer.wrap(segment).position(EXIF_PREFIX.length).slice());

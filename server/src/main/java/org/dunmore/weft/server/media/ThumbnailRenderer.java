@@ -43,12 +43,16 @@ final class ThumbnailRenderer {
         BufferedImage thumbnail;
         try (TimedInput input = new TimedInput(path)) {
             String format = detectFormat(input);
+            if (input.length() > MAX_FILE_BYTES) {
+                throw MatrixException.createTooLargeError("the image has " + input.length()
+                        + " bytes; the limit for a thumbnail is " + MAX_FILE_BYTES + " bytes");
+            }
             ImageReader reader = ImageIO.getImageReadersByFormatName(format).next();
             try {
                 JpegHeader header = format.equals("jpeg") ? JpegHeader.read(input) : JpegHeader.DEFAULT;
                 input.seek(0);
-                reader.setInput(input, true, true);
-                requireDecodableSize(reader.getWidth(0), reader.getHeight(0), header, input.length());
+                reader.setInput(format.equals("png") ? new PngPixelInput(input) : input, true, true);
+                requireDecodableSize(reader.getWidth(0), reader.getHeight(0), header);
                 thumbnail = decodeImage(reader, header.orientation(), size);
             } catch (IOException | RuntimeException e) {
                 input.checkLimits();
@@ -80,14 +84,12 @@ final class ThumbnailRenderer {
         };
     }
 
-    private static void requireDecodableSize(int width, int height, JpegHeader header, long fileBytes) {
+    private static void requireDecodableSize(int width, int height, JpegHeader header) {
         int maxPixelCount = header.hasSeveralScans() ? MAX_PROGRESSIVE_PIXEL_COUNT : MAX_PIXEL_COUNT;
-        if (Math.max(width, height) > MAX_SIDE_PIXELS
-                || (long) width * height > maxPixelCount
-                || fileBytes > MAX_FILE_BYTES) {
-            throw MatrixException.createTooLargeError("the image has " + width + " x " + height + " pixels and "
-                    + fileBytes + " bytes; the limits for a thumbnail are " + maxPixelCount + " pixels, "
-                    + MAX_SIDE_PIXELS + " on a side, and " + MAX_FILE_BYTES + " bytes");
+        if (Math.max(width, height) > MAX_SIDE_PIXELS || (long) width * height > maxPixelCount) {
+            throw MatrixException.createTooLargeError("the image has " + width + " x " + height
+                    + " pixels; the limits for a thumbnail are " + maxPixelCount + " pixels, and " + MAX_SIDE_PIXELS
+                    + " on a side");
         }
     }
 
@@ -146,7 +148,7 @@ final class ThumbnailRenderer {
     private static final class TimedInput extends FileImageInputStream {
         private static final int MAX_READ_BYTES = 256;
 
-        /** A file may take this many reads, and one more for each {@link #BYTES_PER_READ}. The PNG decoder retains each chunk. */
+        /** A file may take this many reads, and one more for each {@link #BYTES_PER_READ}. */
         private static final int FREE_READ_COUNT = 50_000;
 
         private static final int BYTES_PER_READ = 64;

@@ -1,13 +1,17 @@
 package org.dunmore.weft.server.media;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import java.awt.Rectangle;
 import java.awt.image.BufferedImage;
+import java.awt.image.IndexColorModel;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,8 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.server.http.MatrixException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThumbnailRendererTest {
     @TempDir
@@ -76,6 +82,65 @@ class ThumbnailRendererTest {
                 .writeAscii("\0\0\0\0abCd\0\0\0\0".repeat(100_000));
         assertThatThrownBy(() -> renderImage(image.toByteArray(), ThumbnailSize.CROP_96))
                 .hasMessageContaining("too many small segments");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sPLT,false", "sPLT,true", "tEXt,false", "iCCP,false", "abCd,true"})
+    void metadataOfAPaletteImageTakesNoMemory(String chunkType, boolean followsPixels) throws IOException {
+        BufferedImage source = new BufferedImage(
+                1, 1, BufferedImage.TYPE_BYTE_INDEXED, new IndexColorModel(8, 1, new byte[] {10, 20, 30, 40}, 0, true));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ImageIO.write(source, "png", output);
+        byte[] png = output.toByteArray();
+        int chunkOffset = followsPixels ? png.length - 12 : 33;
+        byte[] content = new byte[8 << 20];
+        content[0] = 'a';
+        Path path = Files.write(
+                directory.resolve("large"),
+                new ByteWriter()
+                        .writeBytes(png, 0, chunkOffset)
+                        .writeInt(content.length)
+                        .writeAscii(chunkType)
+                        .writeBytes(content)
+                        .writeInt(0)
+                        .writeBytes(png, chunkOffset, png.length - chunkOffset)
+                        .toByteArray());
+        int expectedPixel = renderImage(png, ThumbnailSize.CROP_32).getRGB(0, 0);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        byte[] thumbnail = ThumbnailRenderer.renderThumbnail(path, ThumbnailSize.CROP_32);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(2 << 20);
+        assertThat(ImageIO.read(new ByteArrayInputStream(thumbnail)).getRGB(0, 0))
+                .isEqualTo(expectedPixel);
+        assertThat(expectedPixel >>> 24).as("the alpha of the tRNS chunk").isEqualTo(40);
+    }
+
+    @Test
+    void pixelsInSeveralChunksAreDecoded() throws IOException {
+        BufferedImage source = new BufferedImage(320, 240, BufferedImage.TYPE_INT_ARGB);
+        int[] pixels =
+                new Random(1).ints(320 * 240).map(pixel -> pixel | 0xFF000000).toArray();
+        source.setRGB(0, 0, 320, 240, pixels, 0, 320);
+        ByteArrayOutputStream png = new ByteArrayOutputStream();
+        ImageIO.write(source, "png", png);
+
+        assertThat(png.toString(ISO_8859_1).split("IDAT", -1)).hasSizeGreaterThan(3);
+        assertThat(renderImage(png.toByteArray(), ThumbnailSize.SCALE_320).getRGB(0, 0, 320, 240, null, 0, 320))
+                .isEqualTo(pixels);
+    }
+
+    @Test
+    void oversizedColorProfileIsRefused() throws IOException {
+        byte[] jpeg = encodeImage("jpeg", 16, 16);
+        ByteWriter image = new ByteWriter().writeBytes(jpeg, 0, 2);
+        for (int index = 0; index < 70; index++) {
+            image.writeInt(0xFFE2FFFF).writeBytes(new byte[0xFFFF - 2]);
+        }
+        image.writeBytes(jpeg, 2, jpeg.length - 2);
+        assertThatThrownBy(() -> renderImage(image.toByteArray(), ThumbnailSize.CROP_96))
+                .hasMessageContaining("color profile exceeds the limit");
     }
 
     @Test
