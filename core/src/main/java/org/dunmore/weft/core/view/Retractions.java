@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -150,9 +149,8 @@ public final class Retractions {
         for (int position = startPosition; position < endPosition; position++) {
             StoredEvent event = room.getEvent(position);
             if (event.isAccepted() && !event.isMerge() && !event.isState()) {
-                EventBody body = event.getBody();
-                if (seals.isVoid(event, body.sender(), seal -> seal.getPosition() == sealPosition)
-                        && !body.type().equals(EventTypes.REDACTION)) {
+                if (seals.isVoid(event, event.getSender(), seal -> seal.getPosition() == sealPosition)
+                        && !event.getType().equals(EventTypes.REDACTION)) {
                     appendRetraction(position, sealPosition);
                 }
             }

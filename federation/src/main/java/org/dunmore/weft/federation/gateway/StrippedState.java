@@ -18,7 +18,7 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.federation.wire.Message.Invite;
 
 /** The description of a room that accompanies an invite. */
-final class StrippedState {
+public final class StrippedState {
     private static final List<String> DESCRIPTION_TYPES = List.of(
             EventTypes.CREATE,
             EventTypes.JOIN_RULES,
@@ -59,7 +59,7 @@ final class StrippedState {
                 : DESCRIPTION_TYPES.contains(body.type());
     }
 
-    private static EventBody createMemberBody(String sender, String userId, Membership membership) {
+    public static EventBody createMemberBody(String sender, String userId, Membership membership) {
         String content = "{\"membership\":\"" + membership.getJsonValue() + "\"}";
         return new EventBody(sender, EventTypes.MEMBER, userId, content.getBytes(UTF_8));
     }

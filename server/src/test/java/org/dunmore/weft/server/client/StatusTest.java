@@ -47,6 +47,26 @@ class StatusTest {
     }
 
     @Test
+    void pagesOfLargeLateMessagesAreShorterAndOmitNone() {
+        server.eventClockOffsetMillis = -10_000;
+        List<String> expectedIds = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            expectedIds.addFirst(amal.sendText(roomId, "x".repeat(60_000)).getString("event_id"));
+        }
+
+        List<String> listedIds = new ArrayList<>();
+        for (String query = ""; query != null; ) {
+            JsonNode page =
+                    amal.get(prefix + "/late?include_events=true" + query).assertOk();
+            assertThat(page.toString().length()).isLessThan(1_200_000);
+            page.get("chunk")
+                    .forEach(entry -> listedIds.add(entry.get("event_id").stringValue()));
+            query = page.has("end") ? "&from=" + page.get("end").stringValue() : null;
+        }
+        assertThat(listedIds).isEqualTo(expectedIds);
+    }
+
+    @Test
     void lateMessagesArePagedAfterARestartAndExcludeHistoryBeforeTheJoin() {
         List<String> expectedIds = new ArrayList<>();
         for (int i = 0; i < 90; i++) {

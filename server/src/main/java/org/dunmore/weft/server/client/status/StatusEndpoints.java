@@ -31,6 +31,7 @@ import tools.jackson.databind.util.RawValue;
 public final class StatusEndpoints {
     private static final String PREFIX = "/_weft/client/v1/rooms/{roomId}";
     private static final int MAX_LATE_PAGE_SIZE = 500;
+    private static final int MAX_LATE_PAGE_CHARACTERS = 1 << 20;
     /** Each count of holders sends a request to every reachable member server. */
     private static final int HOLDERS_BURST_COUNT = 20;
 
@@ -116,9 +117,16 @@ public final class StatusEndpoints {
         ArrayNode chunk = response.putArray("chunk");
         TimelineAccess access = timeline.openAccess(request);
         boolean includesEvents = request.getQueryBoolean("include_events");
+        int nextEndPosition = page.nextEndPosition();
+        int characterCount = 0;
         for (LateArrivals.LateMessage message : page.messages()) {
+            if (characterCount >= MAX_LATE_PAGE_CHARACTERS) {
+                nextEndPosition = message.event().getPosition() + 1;
+                break;
+            }
             String json = access.renderEvent(message.event().getPosition());
             if (json != null) {
+                characterCount += json.length();
                 ObjectNode entry = chunk.addObject()
                         .put("event_id", message.event().getId().toString())
                         .put("received_ts", message.arrivalMillis());
@@ -128,7 +136,7 @@ public final class StatusEndpoints {
             }
         }
         return Response.fromJson(
-                page.nextEndPosition() > 0 ? response.put("end", Integer.toString(page.nextEndPosition())) : response);
+                nextEndPosition > 0 ? response.put("end", Integer.toString(nextEndPosition)) : response);
     }
 
     private Response listLateTimes(Request request) {

@@ -117,9 +117,13 @@ record EventFilter(
     }
 
     boolean acceptsEvent(RenderedEvent event) {
-        return acceptsType(event.type())
-                && isAllowed(event.sender(), senders, notSenders)
+        return acceptsTypeAndSender(event.type(), event.sender())
                 && (containsUrl == null || containsUrl == event.hasUrl());
+    }
+
+    /** The part of {@link #acceptsEvent} that needs no content. */
+    boolean acceptsTypeAndSender(String type, String sender) {
+        return acceptsType(type) && isAllowed(sender, senders, notSenders);
     }
 
     /** Returns those of the rendered account data or ephemeral {@code events} whose type this filter accepts. */

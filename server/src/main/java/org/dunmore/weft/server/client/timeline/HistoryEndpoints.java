@@ -91,9 +91,8 @@ final class HistoryEndpoints {
             events.addAll(after.getEvents());
             RoomState state = latestReader.getStateAfter(events.getLast().position());
             Set<String> senders = RenderedEvent.collectSenders(events);
-            return StateStream.streamEvents(
+            return StateStream.streamValues(
                     request,
-                    latestReader,
                     output.beginArray("state"),
                     "]}",
                     StateStream.selectEvents(
@@ -101,10 +100,14 @@ final class HistoryEndpoints {
                             stateEvent -> (!filter.lazyLoadMembers()
                                             || !stateEvent.getType().equals(EventTypes.MEMBER)
                                             || senders.contains(stateEvent.getStateKey()))
-                                    && (filter.acceptsAllEvents()
-                                            || filter.acceptsEvent(
-                                                    latestReader.readStateEvent(stateEvent.getPosition())))
-                                    && filter.acceptsRoom(reader.getRoom().getId())));
+                                    && filter.acceptsTypeAndSender(stateEvent.getType(), stateEvent.getSender())
+                                    && filter.acceptsRoom(reader.getRoom().getId())),
+                    stateEvent -> {
+                        RenderedEvent rendered = latestReader.readStateEvent(stateEvent.getPosition());
+                        if (filter.acceptsEvent(rendered)) {
+                            latestReader.writeRoomEvent(rendered, output);
+                        }
+                    });
         });
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
 
 /** Reads one page of the history order, in slices. */
@@ -25,6 +26,11 @@ final class HistoryScan {
     private HistoryToken cursor;
     private int byteCount;
     private int scannedCount;
+
+    /** The size of the events that were read but are not in the page. */
+    private long omittedByteCount;
+
+    private long maxOmittedBytes = Long.MAX_VALUE;
     private boolean exhausted;
 
     HistoryScan(HistoryToken from, HistoryToken to, boolean backward, int limit, EventFilter filter) {
@@ -49,6 +55,15 @@ final class HistoryScan {
     /** Returns whether no event is left in this direction. */
     boolean isExhausted() {
         return exhausted;
+    }
+
+    /** Reads the page in one task, so it also ends after {@link #MAX_PAGE_BYTES} of events that it omits. */
+    void readAtOnce(RoomReader reader) {
+        maxOmittedBytes = MAX_PAGE_BYTES;
+        boolean complete = false;
+        while (!complete) {
+            complete = readSlice(reader);
+        }
     }
 
     /** Reads for a few milliseconds, and returns whether the page is complete. */
@@ -85,19 +100,26 @@ final class HistoryScan {
     }
 
     private void addEvent(RoomReader reader, int position) {
-        RenderedEvent event = reader.readEvent(position);
-        if (event != null
-                && filter.acceptsEvent(event)
-                && filter.acceptsRoom(reader.getRoom().getId())) {
-            events.add(Aggregations.bundleAggregations(reader, event));
-            byteCount += events.getLast().json().length;
+        StoredEvent stored = reader.getRoom().getEvent(position);
+        if (filter.acceptsRoom(reader.getRoom().getId())
+                && (filter.acceptsAllEvents() || filter.acceptsTypeAndSender(stored.getType(), stored.getSender()))) {
+            RenderedEvent event = reader.readEvent(position);
+            if (event != null && filter.acceptsEvent(event)) {
+                events.add(Aggregations.bundleAggregations(reader, event));
+                byteCount += events.getLast().json().length;
+            } else {
+                omittedByteCount += reader.countReadBytes(position, event);
+            }
         }
         scannedCount++;
-        cursor = new HistoryToken(reader.getRoom().getEvent(position).getId(), backward, from.getLogBound(backward));
+        cursor = new HistoryToken(stored.getId(), backward, from.getLogBound(backward));
     }
 
     private boolean isFull() {
-        return events.size() >= limit || byteCount >= MAX_PAGE_BYTES || scannedCount >= MAX_SCANNED_EVENTS;
+        return events.size() >= limit
+                || byteCount >= MAX_PAGE_BYTES
+                || scannedCount >= MAX_SCANNED_EVENTS
+                || omittedByteCount >= maxOmittedBytes;
     }
 
     /** Returns the event that lies just behind the cursor in the direction of reading. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -15,8 +16,11 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.gateway.StrippedState;
+import org.dunmore.weft.federation.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /** The invites and knocks in a sync response, and the ends of those that the client was told of. */
@@ -108,7 +112,19 @@ final class InviteUpdates {
                 .filter(Objects::nonNull)
                 .distinct()
                 .map(event -> reader.view().showContent(event.getPosition(), dependencies))
-                .map(shown -> EventRenderer.renderStripped(shown.body(), shown.redaction() != null))
+                .mapMulti((ShownEvent shown, Consumer<byte[]> output) -> {
+                    // The limit of an invite from another server. It bounds a response to about 2 MiB of invites.
+                    boolean fitsLimit = shown.body().content().length <= Message.Invite.MAX_CONTENT_BYTES;
+                    if (fitsLimit) {
+                        output.accept(EventRenderer.renderStripped(shown.body(), shown.redaction() != null));
+                    } else if (shown.event().getPosition() == member.getPosition()) {
+                        output.accept(EventRenderer.renderStripped(createMinimalBody(member), false));
+                    }
+                })
                 .toList();
+    }
+
+    private static EventBody createMinimalBody(StateEvent member) {
+        return StrippedState.createMemberBody(member.getSender(), member.getStateKey(), member.getMembership());
     }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
 final class MessageIndex {
     private static final int CACHE_BYTES = 3 << 20;
+    private static final int MAX_CONTENT_BYTES_PER_CALL = 1 << 20;
 
     private final KeyValueStore store;
     private final SizedCache<MessageBlock> cache;
@@ -74,8 +75,12 @@ final class MessageIndex {
         return sealHash;
     }
 
-    /** Returns the block of {@code position}, read up to its own end or at least {@code endPosition}. */
-    MessageBlock getBlock(int position, int endPosition) {
+    /**
+     * Returns the block of {@code position}, read up to its own end or at least {@code endPosition}. Returns null after
+     * it has read {@link #MAX_CONTENT_BYTES_PER_CALL} for an incomplete block, which the next call continues.
+     */
+    @Nullable
+    MessageBlock findBlock(int position, int endPosition) {
         int blockIndex = position / MessageBlock.CAPACITY;
         int startPosition = blockIndex * MessageBlock.CAPACITY;
         int length = Math.min(MessageBlock.CAPACITY, endPosition - startPosition);
@@ -92,15 +97,16 @@ final class MessageIndex {
             block = new MessageBlock(getSealHash());
         }
         ViewDependencies dependencies = view.createDependencies();
-        while (block.length < length) {
-            addEvent(block, room.getEvent(startPosition + block.length), dependencies);
+        int contentBytes = 0;
+        while (block.length < length && contentBytes < MAX_CONTENT_BYTES_PER_CALL) {
+            contentBytes += addEvent(block, room.getEvent(startPosition + block.length), dependencies);
             if (++block.length == MessageBlock.CAPACITY) {
                 store.put(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex), block.encode());
                 builtBlockCount++;
             }
         }
         cache.put(room.getNumber(), blockIndex, block);
-        return block;
+        return block.length < length ? null : block;
     }
 
     void handleRedaction(StoredEvent redaction) {
@@ -123,15 +129,16 @@ final class MessageIndex {
         return blockIndex < room.getLength() / MessageBlock.CAPACITY;
     }
 
-    private void addEvent(MessageBlock block, StoredEvent event, ViewDependencies dependencies) {
+    /** Returns the bytes of content that it read. */
+    private int addEvent(MessageBlock block, StoredEvent event, ViewDependencies dependencies) {
         if (!event.isAccepted() || event.isMerge() || event.isState()) {
-            return;
+            return 0;
         }
         boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
         // Nearly all of a gap takes this path, which copies no content.
         if (!isLocal && block.sealHash == 0 && event.isFlatMessage() && !view.isRedactionTarget(event)) {
             block.messages.set(block.length);
-            return;
+            return 0;
         }
         ShownEvent shown = view.showEvent(event.getPosition(), dependencies);
         EventBody body = shown == null ? event.getBody() : shown.body();
@@ -140,7 +147,7 @@ final class MessageIndex {
             if (targetPosition >= 0) {
                 block.redactionTargets.put(block.length, targetPosition);
             }
-            return;
+            return body.content().length;
         }
         if (isLocal) {
             block.localSenders.put(
@@ -155,6 +162,7 @@ final class MessageIndex {
         if (rootPosition >= 0) {
             block.threadRoots.put(block.length, rootPosition);
         }
+        return body.content().length;
     }
 
     private int findTargetPosition(EventBody body) {

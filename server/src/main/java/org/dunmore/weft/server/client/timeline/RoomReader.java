@@ -6,6 +6,7 @@ import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
@@ -47,6 +48,17 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
     RenderedEvent readEvent(RenderCache cache, int position) {
         RenderedEvent event = access.canSee(position) ? cache.getEvent(view, position) : null;
         return event == null ? null : maskUnreadableRedaction(event);
+    }
+
+    /** Returns the bytes that were read to get {@code event}, which is the result for {@code position} or null if it is hidden. */
+    int countReadBytes(int position, @Nullable RenderedEvent event) {
+        if (event != null) {
+            return event.json().length;
+        }
+        StoredEvent stored = getRoom().getEvent(position);
+        return stored.isAccepted() && !stored.isMerge() && access.canSee(position)
+                ? stored.getPackedBody().textLength()
+                : 0;
     }
 
     /** Returns an event of a state that this viewer may read, even if timelines do not show it. */

@@ -57,6 +57,9 @@ final class RoomUpdate {
 
     private int byteCount;
 
+    /** The size of the events that were read for the page but are not in it. */
+    private int omittedByteCount;
+
     RoomUpdate(RoomReader reader, SyncOptions options, boolean resynchronized) {
         this.reader = reader;
         this.options = options;
@@ -109,10 +112,7 @@ final class RoomUpdate {
         HistoryToken end = HistoryToken.fromLogPosition(endPosition);
         HistoryScan scan = new HistoryScan(
                 end, HistoryToken.UNBOUNDED, true, options.timeline().limit(), options.timeline());
-        boolean complete = false;
-        while (!complete) {
-            complete = scan.readSlice(reader);
-        }
+        scan.readAtOnce(reader);
         // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
         timeline.addAll(scan.getEvents().stream()
                 .takeWhile(event -> event.position() >= since.position())
@@ -158,7 +158,10 @@ final class RoomUpdate {
                     && position - startPosition >= RenderCache.CHUNK_LENGTH
                     && System.nanoTime() - deadlineNanos > 0;
 
-            if (byteCount > 2 * maxBytes || isLate || (isBoundary && byteCount > maxBytes)) {
+            if (byteCount > 2 * maxBytes
+                    || omittedByteCount >= HistoryScan.MAX_PAGE_BYTES
+                    || isLate
+                    || (isBoundary && byteCount > maxBytes)) {
                 break;
             }
         }
@@ -291,8 +294,10 @@ final class RoomUpdate {
                     && options.timeline().acceptsEvent(event)) {
                 timeline.add(event);
                 byteCount += event.json().length;
+                return;
             }
         }
+        omittedByteCount += reader.countReadBytes(position, event);
     }
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */

@@ -15,8 +15,8 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
     private static final int MAX_REDACTIONS = 256;
 
     /**
-     * Returns the range from {@code startPosition}, or null if {@code deadlineNanos} came before the history order and
-     * the messages were indexed. A later call continues the indexing.
+     * Returns the range from {@code startPosition}, or null if {@code deadlineNanos} or a limit of work came before the history
+     * order and the messages were indexed. A later call continues the indexing.
      */
     static @Nullable SkippedRange findRange(
             RoomReader reader, MessageIndex messages, int startPosition, int heldEndPosition, long deadlineNanos) {
@@ -34,17 +34,18 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
                 return null;
             }
             int blockStart = position - position % MessageBlock.CAPACITY;
-            messages.getBlock(position, endPosition)
-                    .redactionTargets
-                    .int2IntEntrySet()
-                    .forEach(entry -> {
-                        int causePosition = blockStart + entry.getIntKey();
-                        if (causePosition >= startPosition
-                                && causePosition < endPosition
-                                && entry.getIntValue() < heldEndPosition) {
-                            redactions.add(new Retractions.Retraction(entry.getIntValue(), causePosition));
-                        }
-                    });
+            MessageBlock block = messages.findBlock(position, endPosition);
+            if (block == null) {
+                return null;
+            }
+            block.redactionTargets.int2IntEntrySet().forEach(entry -> {
+                int causePosition = blockStart + entry.getIntKey();
+                if (causePosition >= startPosition
+                        && causePosition < endPosition
+                        && entry.getIntValue() < heldEndPosition) {
+                    redactions.add(new Retractions.Retraction(entry.getIntValue(), causePosition));
+                }
+            });
             position = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
         }
         return new SkippedRange(position, redactions);

@@ -67,7 +67,7 @@ final class StateStream implements Response.ChunkSource {
                 event -> reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output));
     }
 
-    /** Like {@link #streamEvents}, with what {@code eventWriter} writes to {@code output} for each event. */
+    /** Like {@link #streamEvents}, with what {@code eventWriter} writes to {@code output} for each event, which may be nothing. */
     static Response streamValues(
             Request request,
             JsonOutput output,
@@ -92,8 +92,13 @@ final class StateStream implements Response.ChunkSource {
             return null;
         }
         ByteWriter bytes = output.getBytes();
+        long startNanos = System.nanoTime();
         while (events.hasNext() && bytes.size() < CHUNK_BYTES) {
+            int oldSize = bytes.size();
             eventWriter.accept(events.next());
+            if (bytes.size() == oldSize && System.nanoTime() - startNanos > WorkQueue.TURN_NANOS) {
+                break;
+            }
         }
         finished = !events.hasNext();
         if (finished) {

@@ -65,7 +65,10 @@ final class UnreadCount {
     /** Counts until {@code deadlineNanos} of {@link System#nanoTime}, and returns whether the count is complete. */
     boolean countSlice(RoomReader reader, MessageIndex messages, long deadlineNanos) {
         while (position < endPosition) {
-            countBlock(reader, messages.getBlock(position, endPosition));
+            MessageBlock block = messages.findBlock(position, endPosition);
+            if (block != null) {
+                countBlock(reader, block);
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 break;
             }

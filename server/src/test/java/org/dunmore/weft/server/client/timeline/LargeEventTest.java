@@ -1,0 +1,172 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/** Large events must not make one task of the event loop, or one response, grow with their number. */
+@Timeout(120)
+class LargeEventTest {
+    private static final int EVENT_COUNT = 300;
+    private static final int MAX_READS_PER_TASK = 100;
+
+    /** Like a disk, so that a task that checks its deadline ends after a few reads. */
+    private static final long READ_NANOS = 200_000;
+
+    private static final String LARGE_CONTENT = "{'values':[" + "{},".repeat(20_000) + "{}]}";
+    private static final String MESSAGE_FILTER =
+            TestUser.encodeFilter("{'room':{'timeline':{'types':['m.room.message']}}}");
+
+    private final TestServer server = new TestServer("a.test");
+    private final TestUser amal = server.getUser("amal");
+    private final RoomId roomId = amal.createRoom();
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private int taskReadCount;
+    private int maxTaskReadCount;
+
+    @Test
+    void windowFindsAMessageBehindLargeEventsOfAnotherType() {
+        amal.sendText(roomId, "first");
+        sendLargeEvents(false);
+
+        assertThat(TestUser.listTexts(
+                        getTimeline(getInShortTasks("/sync?" + MESSAGE_FILTER)).get("events")))
+                .containsExactly("first");
+    }
+
+    @Test
+    void windowThatMustReadOmittedContentEndsWithATokenForTheRest() {
+        amal.sendEvent(roomId, EventTypes.MESSAGE, null, TestServer.toJson("{'body':'file','url':'mxc://a.test/f'}"));
+        sendLargeEvents(false);
+
+        JsonNode timeline = getTimeline(
+                getInShortTasks("/sync?" + TestUser.encodeFilter("{'room':{'timeline':{'contains_url':true}}}")));
+
+        assertThat(timeline.get("limited").booleanValue()).isTrue();
+        String path = "/rooms/" + roomId + "/messages?dir=b&from="
+                + timeline.get("prev_batch").stringValue();
+        assertThat(TestUser.listTexts(getInShortTasks(path + TestUser.encodeFilter("{'contains_url':true}"))
+                        .get("chunk")))
+                .containsExactly("file");
+    }
+
+    @Test
+    void filteredPagesPassLargeEvents() {
+        String token = amal.get("/sync").assertOk().get("next_batch").stringValue();
+        sendLargeEvents(false);
+        amal.sendText(roomId, "last");
+
+        assertThat(TestUser.listTexts(getTimeline(getInShortTasks("/sync?since=" + token + MESSAGE_FILTER))
+                        .get("events")))
+                .containsExactly("last");
+    }
+
+    @Test
+    void filterOfAContextSkipsLargeState() {
+        sendLargeEvents(true);
+        EventId avatarId = amal.setState(roomId, "m.room.avatar", "", "{'url':'mxc://a.test/f'}");
+        EventId eventId = amal.sendText(roomId, "last");
+
+        JsonNode context = getInShortTasks("/rooms/" + roomId + "/context/" + eventId + "?limit=0"
+                + TestUser.encodeFilter("{'types':['m.room.avatar']}"));
+
+        assertThat(TestUser.listIds(context.get("state"))).containsExactly(avatarId.toString());
+    }
+
+    @Test
+    void inviteOmitsLargeStateAndKeepsItsMemberEvent() {
+        TestUser bo = server.getUser("bo");
+        String padding = "x".repeat(60_000);
+        amal.setState(roomId, "m.room.name", "", "{'name':'Depot'}");
+        amal.setState(roomId, "m.room.topic", "", "{'topic':'" + padding + "'}");
+        amal.setState(roomId, EventTypes.MEMBER, bo.id(), "{'membership':'invite','reason':'" + padding + "'}");
+
+        JsonNode response = bo.get("/sync").assertOk();
+
+        List<JsonNode> events = new ArrayList<>();
+        response.at("/rooms/invite")
+                .get(roomId.toString())
+                .at("/invite_state/events")
+                .forEach(events::add);
+        assertThat(response.toString().length()).isLessThan(4096);
+        assertThat(events)
+                .anyMatch(event -> event.at("/content/name").asString("").equals("Depot"));
+        assertThat(events.getLast().get("state_key").stringValue()).isEqualTo(bo.id());
+        assertThat(events.getLast().at("/content/membership").stringValue()).isEqualTo("invite");
+    }
+
+    private void sendLargeEvents(boolean isState) {
+        for (int index = 0; index < EVENT_COUNT; index++) {
+            amal.sendEvent(
+                    roomId, "org.example.large", isState ? "key" + index : null, TestServer.toJson(LARGE_CONTENT));
+        }
+    }
+
+    private JsonNode getTimeline(JsonNode response) {
+        return response.at("/rooms/join").get(roomId.toString()).get("timeline");
+    }
+
+    /** Requests {@code path} from a restarted server, and fails if a task reads many large events. */
+    private JsonNode getInShortTasks(String path) {
+        server.start(new CountingStore(server.store), channel.eventLoop());
+        CompletableFuture<TestUser.Reply> reply = amal.startRequest(path);
+        while (!reply.isDone()) {
+            channel.runPendingTasks();
+        }
+        assertThat(maxTaskReadCount).isLessThan(MAX_READS_PER_TASK);
+        return reply.join().assertOk();
+    }
+
+    /** Counts the reads of long texts until the running task ends. */
+    private final class CountingStore implements KeyValueStore {
+        private final KeyValueStore store;
+
+        CountingStore(KeyValueStore store) {
+            this.store = store;
+        }
+
+        @Override
+        public byte[] get(byte[] key) {
+            if (Table.LONG_TEXTS.containsKey(key)) {
+                LockSupport.parkNanos(READ_NANOS);
+                if (taskReadCount++ == 0) {
+                    channel.eventLoop().execute(() -> taskReadCount = 0);
+                }
+                maxTaskReadCount = Math.max(maxTaskReadCount, taskReadCount);
+            }
+            return store.get(key);
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            store.put(key, value);
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            store.delete(key);
+        }
+
+        @Override
+        public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
+            store.scan(startKey, endKey, visitor);
+        }
+
+        @Override
+        public void scanBackward(byte[] startKey, byte[] endKey, Visitor visitor) {
+            store.scanBackward(startKey, endKey, visitor);
+        }
+    }
+}
