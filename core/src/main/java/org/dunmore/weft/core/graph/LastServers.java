@@ -24,18 +24,12 @@ public final class LastServers {
         if (findOldestJoin(state) != null) {
             return Set.of();
         }
-        List<StateEvent> departures = new ArrayList<>(RoomServers.listEndsOfJoins(state, _ -> true));
-        departures.sort(Comparator.comparingInt(StateEvent::getPosition).reversed());
-        List<StateEvent> lastDepartures = new ArrayList<>();
         Set<String> leavingServers = new TreeSet<>();
         Set<String> removingServers = new TreeSet<>();
-        for (StateEvent departure : departures) {
-            if (lastDepartures.stream()
-                    .noneMatch(later -> room.getStateGraph().includesEvent(later.getFrontierBefore(), departure))) {
-                lastDepartures.add(departure);
-                (departure.getSender().equals(departure.getStateKey()) ? leavingServers : removingServers)
-                        .add(Identifiers.getServerName(departure.getSender()));
-            }
+        for (StateEvent departure :
+                RoomServers.selectMaximalEvents(room.getStateGraph(), RoomServers.listEndsOfJoins(state, _ -> true))) {
+            (departure.getSender().equals(departure.getStateKey()) ? leavingServers : removingServers)
+                    .add(Identifiers.getServerName(departure.getSender()));
         }
         // The sender of a last kick or ban was removed concurrently, so its server may have lost the right to read.
         return leavingServers.isEmpty() ? removingServers : leavingServers;

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChangeParser;
@@ -24,8 +27,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Which servers have users in a room, by its current state. Updated by difference on each call. */
 public final class RoomServers {
+    private static final int MAX_RECENT_ENDS_OF_JOINS = 16;
+
     private final Room room;
     private final Map<String, Integer> joinedCounts = new TreeMap<>();
+
+    /** For each server, the newest ends of joins among the first {@link #indexedEventCount} state events. */
+    private final Map<String, List<StateEvent>> recentEndsOfJoins = new HashMap<>();
+
+    private int indexedEventCount;
 
     private RoomState countedState = RoomState.EMPTY;
     private int countedFrontier = StateGraph.EMPTY_FRONTIER;
@@ -87,6 +97,59 @@ public final class RoomServers {
                 .mapToInt(StateEvent::getPosition)
                 .max()
                 .orElse(-1);
+    }
+
+    /**
+     * Returns the positions of {@link #findRemovalPosition} and of the recent events that ended a join of a user of {@code
+     * serverName}, unless another of them follows. They need not be in the current state.
+     */
+    public IntStream streamRemovalPositions(String serverName) {
+        StateGraph graph = room.getStateGraph();
+        for (; indexedEventCount < graph.getCommittedEventCount(); indexedEventCount++) {
+            StateEvent event = graph.getEvent(indexedEventCount);
+            StateEvent replaced = event.getReplacedEvent();
+            if (replaced != null
+                    && replaced.getMembership() == Membership.JOIN
+                    && event.getMembership() != Membership.JOIN) {
+                List<StateEvent> ends = recentEndsOfJoins.computeIfAbsent(
+                        Identifiers.getServerName(event.getStateKey()), _ -> new ArrayList<>(1));
+                ends.addFirst(event);
+                ends.subList(Math.min(ends.size(), MAX_RECENT_ENDS_OF_JOINS), ends.size())
+                        .clear();
+            }
+        }
+        return IntStream.concat(
+                        IntStream.of(findRemovalPosition(serverName)).filter(position -> position >= 0),
+                        selectMaximalEvents(graph, recentEndsOfJoins.getOrDefault(serverName, List.of())).stream()
+                                .mapToInt(StateEvent::getPosition))
+                .distinct();
+    }
+
+    /** Returns whether {@code serverName} is not joined, and a user of it is banned or its last join was ended by a kick. */
+    public boolean isKickedOrBanned(String serverName) {
+        if (isJoined(serverName)) {
+            return false;
+        }
+        boolean[] banned = {false};
+        countedState.forEach(event -> banned[0] |=
+                event.getMembership() == Membership.BAN && Identifiers.isUserOfServer(event.getStateKey(), serverName));
+        int position = findRemovalPosition(serverName);
+        return banned[0]
+                || position < 0
+                || !Identifiers.isUserOfServer(room.getEvent(position).getSender(), serverName);
+    }
+
+    /** Returns the elements of {@code events} that are not in the past of another. */
+    static List<StateEvent> selectMaximalEvents(StateGraph graph, List<StateEvent> events) {
+        List<StateEvent> maximalEvents = new ArrayList<>();
+        for (StateEvent event : events.stream()
+                .sorted(Comparator.comparingInt(StateEvent::getPosition).reversed())
+                .toList()) {
+            if (maximalEvents.stream().noneMatch(later -> graph.includesEvent(later.getFrontierBefore(), event))) {
+                maximalEvents.add(event);
+            }
+        }
+        return maximalEvents;
     }
 
     /** Returns whether {@code event} is a leave or ban of a server that was not joined at the last count. It resolves no state. */

@@ -268,14 +268,19 @@ public final class MemberEventDelivery {
                     .forEach(unexaminedEntries::add);
 
             RoomServers servers = room.getServers();
-            Map<String, Integer> removalPositions = new HashMap<>();
+            Map<String, List<Integer>> removalPositions = new HashMap<>();
             while (!unexaminedEntries.isEmpty()) {
                 Entry entry = unexaminedEntries.removeFirst();
                 if (entry.invite) {
                     examineInvite(entry, state);
                 } else if (!servers.isJoined(entry.serverName)
-                        && removalPositions.computeIfAbsent(entry.serverName, servers::findRemovalPosition)
-                                == entry.position) {
+                        && removalPositions
+                                .computeIfAbsent(
+                                        entry.serverName,
+                                        name -> servers.streamRemovalPositions(name)
+                                                .boxed()
+                                                .toList())
+                                .contains(entry.position)) {
                     entry.startDelivery(Action.OFFER, Priority.BACKGROUND);
                 } else {
                     removeEntry(entry);

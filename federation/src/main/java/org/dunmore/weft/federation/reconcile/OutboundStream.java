@@ -255,10 +255,9 @@ final class OutboundStream implements Connection.StreamWorker {
         int[] formerPositions = removalPositions;
         removalPositions = mayRead || !request.joiningUser().isEmpty()
                 ? new int[0]
-                : IntStream.of(
-                                rights.findRemovalPosition(serverName),
-                                rights.getGrantedPosition(serverName),
-                                noticePosition)
+                : IntStream.concat(
+                                room.getServers().streamRemovalPositions(serverName),
+                                IntStream.of(rights.getGrantedPosition(serverName), noticePosition))
                         .filter(position -> position >= 0)
                         .distinct()
                         .sorted()

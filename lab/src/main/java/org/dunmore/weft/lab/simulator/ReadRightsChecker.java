@@ -82,8 +82,7 @@ final class ReadRightsChecker {
             Room room = key.source.getRoom(subscribe.roomId());
             RemovalRule rule = new RemovalRule(key.source, room, key.subscriber.getName());
             pack.permittedKeys = collectKeys(
-                    room,
-                    rule.computeCausalPast(IntStream.concat(rule.findLastEndOfJoin(), rule.findReopeningJoins())));
+                    room, rule.computeCausalPast(IntStream.concat(rule.findEndsOfJoins(), rule.findReopeningJoins())));
         }
         if (chunk.offset() + chunk.bytes().length == chunk.packLength()) {
             currentPacks.remove(key);

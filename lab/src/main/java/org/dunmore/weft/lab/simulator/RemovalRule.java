@@ -98,6 +98,19 @@ final class RemovalRule {
                 .stream();
     }
 
+    /** Returns the positions of all accepted events that ended a join of a user of the server, also in a losing branch. */
+    IntStream findEndsOfJoins() {
+        return IntStream.range(0, room.getLength()).filter(position -> {
+            StoredEvent event = room.getEvent(position);
+            String userId = event.getBody().stateKey();
+            return userId != null
+                    && event.getBody().type().equals(EventTypes.MEMBER)
+                    && getServerName(userId).equals(removedServerName)
+                    && room.getState(event.getFrontierBefore()).getMembership(userId) == Membership.JOIN
+                    && room.getState(event.getFrontierAfter()).getMembership(userId) != Membership.JOIN;
+        });
+    }
+
     /**
      * Returns the positions of the events that end the server's membership when the log is added to {@code knownEvents}
      * in order. There are none unless the server is joined in {@code knownEvents}.

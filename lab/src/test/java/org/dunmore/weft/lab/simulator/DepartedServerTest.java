@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
@@ -210,6 +211,33 @@ class DepartedServerTest {
         fixture.getNetwork().healNetwork();
 
         fixture.awaitEvent(5, message);
+    }
+
+    @Test
+    void removedServerGetsThePastOfEachConcurrentBanAndNothingLater() {
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.simulation()
+                .awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50)));
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.splitNetwork(0);
+        fixture.splitNetwork(1);
+        List<EventId> readableIds = new ArrayList<>();
+        List<EventId> laterIds = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            readableIds.add(fixture.sendMessage(index));
+            readableIds.add(fixture.setMembership(index, 2, "ban"));
+            laterIds.add(fixture.sendMessage(index));
+        }
+        fixture.getNetwork()
+                .healNetwork(
+                        fixture.simulation().selectServers(0),
+                        fixture.simulation().selectServers(1));
+        fixture.awaitConvergence(0, 1);
+
+        fixture.getNetwork().healNetwork();
+        fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(fixture.listEventIds(2)).containsAll(readableIds).doesNotContainAnyElementsOf(laterIds);
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.room;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -48,7 +49,8 @@ public final class CreateRoomEndpoint {
         }
         List<EventBody> events = RoomPlan.planEvents(session.userId(), body, alias, memberships);
 
-        events.forEach(event -> validateEvent(event, alias));
+        boolean federated = StateChangeParser.isFederated(events.getFirst());
+        events.forEach(event -> validateEvent(event, alias, federated));
         routes.admitBulkEvents(session, events.size() - ORDINARY_EVENT_COUNT);
 
         // No peer can hold a chain of a new room, so there is no need for prepareSend.
@@ -67,9 +69,9 @@ public final class CreateRoomEndpoint {
     }
 
     /** Applies the checks of {@code PUT /state} that are not authorization rules. */
-    private void validateEvent(EventBody event, @Nullable String alias) {
+    private void validateEvent(EventBody event, @Nullable String alias, boolean federated) {
         if (event.type().equals(EventTypes.MEMBER)) {
-            memberships.validateInvite(requireNonNull(event.stateKey()), Contents.parseContent(event));
+            memberships.validateInvite(requireNonNull(event.stateKey()), Contents.parseContent(event), federated);
         } else if (event.type().equals(Aliases.CANONICAL_ALIAS_TYPE)) {
             aliases.validateInitialAliases(new JsonFields(Contents.parseContent(event)), alias);
         }

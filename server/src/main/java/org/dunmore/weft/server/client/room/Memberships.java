@@ -126,7 +126,7 @@ public final class Memberships {
     }
 
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
-        validateInvite(target, content);
+        validateInvite(target, content, room.getServers().isFederated());
         StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
         if (sender.equals(target)) {
             context.gateway().deleteInvite(target, room.getId());
@@ -140,8 +140,8 @@ public final class Memberships {
         return isPresent(membership) ? content.setAll(profiles.getLocalProfile(target)) : content;
     }
 
-    /** Refuses an invite of a local user without an account, or of a user ID that no server can register. */
-    void validateInvite(String userId, ObjectNode content) {
+    /** Refuses an invite that nobody can accept: its user does not exist, or is remote and the room is not {@code federated}. */
+    void validateInvite(String userId, ObjectNode content, boolean federated) {
         if (Membership.parse(content.path("membership").stringValue("")) != Membership.INVITE) {
             return;
         }
@@ -149,7 +149,12 @@ public final class Memberships {
             throw MatrixException.createInvalidParameterError(
                     "user " + userId + " cannot exist: a username consists of a-z, 0-9 and ._=/+-");
         }
-        if (Identifiers.getServerName(userId).equals(context.serverName()) && !accounts.isActive(userId)) {
+        boolean isLocal = Identifiers.getServerName(userId).equals(context.serverName());
+        if (!isLocal && !federated) {
+            throw MatrixException.createForbiddenError(
+                    "m.federate is false in this room, and user " + userId + " belongs to another server");
+        }
+        if (isLocal && !accounts.isActive(userId)) {
             throw MatrixException.createInvalidParameterError("user " + userId + " does not exist or is deactivated");
         }
     }
