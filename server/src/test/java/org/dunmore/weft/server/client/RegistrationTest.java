@@ -114,6 +114,17 @@ class RegistrationTest {
         }
     }
 
+    @Test
+    void aPowerLevelReservesTheNameOfAnInvitedUser() {
+        User amal = server.registerUser("amal");
+        server.registerUser("bo");
+        amal.createRoom("{'invite':['@bo:a.test'],'power_level_content_override':{'users':{'@bo:a.test':100}}}");
+        server.store.delete(Table.ACCOUNTS.startKey().writeString("@bo:a.test").toByteArray());
+        server.restartServer();
+
+        anonymous.get("/register/available?username=bo").assertError(400, "M_USER_IN_USE");
+    }
+
     private static String createTokenRequest(String name, String token) {
         return "{'username':'%s','password':'secret','auth':{'type':'m.login.registration_token','token':'%s'}}"
                 .formatted(name, token);

@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -180,10 +179,8 @@ public final class Accounts {
                         Objects::nonNull,
                         StateEvent::getReplacedEvent)
                 .toList();
-        // A direct chat gives its invitee a level, which is meant for whoever accepts the invite.
         return memberEvents.isEmpty()
-                || (levels.getUserLevel(userId) > levels.getDefaultUserLevel()
-                        && memberEvents.stream().noneMatch(event -> event.getMembership() == Membership.INVITE))
+                || levels.getUserLevel(userId) > levels.getDefaultUserLevel()
                 || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
     }
 
