@@ -84,9 +84,14 @@ class UncomparedServerTest {
         fixture.awaitConvergence(0, 1);
         fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2));
         fixture.getNetwork().addLink(simulation.selectServers(0), List.of(server), 1_000_000, 600, 0);
+        server.kill();
+        // Its rare dials cannot cross that of server 1, which would delay its list.
+        simulation.getServer(2).setMetered(true);
         simulation.getServer(2).start();
+        simulation.runFor(5000);
 
-        fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
+        server.restoreBackup(snapshot);
+        server.start();
         simulation.runUntil(() -> getRecovery().isReady(fixture.roomId()), 10_000, () -> "the room still waits");
 
         assertThat(fixture.hasEvent(1, eventId)).isTrue();
