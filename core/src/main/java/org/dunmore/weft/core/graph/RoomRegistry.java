@@ -238,7 +238,9 @@ public final class RoomRegistry {
             if (listener != null && row.accepted()) {
                 listener.accept(room, room.getEvent(position));
             }
-            if (row.entry().packedBody().mayHaveMediaUri() && row.accepted()) {
+            if (row.entry().packedBody().mayHaveMediaUri()
+                    && row.accepted()
+                    && !row.entry().packedBody().isMerge()) {
                 mediaUriListener.accept(room, room.getEvent(position));
             }
             Erasure erasure = row.entry().packedBody().erasure();

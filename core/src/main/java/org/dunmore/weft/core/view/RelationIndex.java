@@ -153,7 +153,8 @@ public final class RelationIndex {
         int sliceEnd = Math.min(endPosition, indexedLength + SLICE_EVENT_COUNT);
         for (int byteCount = 0; indexedLength < sliceEnd && byteCount < SLICE_CONTENT_BYTES; indexedLength++) {
             StoredEvent event = room.getEvent(indexedLength);
-            if (event.isFlatMessage()) {
+            // An erasure event has no sender, and its origin may give it any content.
+            if (event.isFlatMessage() || event.isMerge()) {
                 continue;
             }
             EventBody body = event.getBody();

@@ -36,8 +36,15 @@ final class EventFactory {
 
     /** Adds a message of the origin's user, or that user's join if it is the origin's first event. */
     EventId addEvent(int originIndex, long timestamp, byte[] content, Collection<EventId> parents) {
+        String sender = "@user:" + identities.get(originIndex).certificate().name();
+        EventBody body = heads[originIndex] == null
+                ? new EventBody(sender, EventTypes.MEMBER, sender, TestServer.toJson("{'membership':'join'}"))
+                : new EventBody(sender, EventTypes.MESSAGE, null, content);
+        return addEvent(originIndex, timestamp, body, parents);
+    }
+
+    EventId addEvent(int originIndex, long timestamp, EventBody body, Collection<EventId> parents) {
         ServerCertificate certificate = identities.get(originIndex).certificate();
-        String sender = "@user:" + certificate.name();
         Event previous = heads[originIndex];
         EventId previousId = previous == null ? EventId.ZERO : previous.id();
         heads[originIndex] = codec.createEvent(
@@ -50,9 +57,7 @@ final class EventFactory {
                         .filter(parent -> !parent.equals(previousId))
                         .toArray(EventId[]::new),
                 timestamp,
-                previous == null
-                        ? new EventBody(sender, EventTypes.MEMBER, sender, TestServer.toJson("{'membership':'join'}"))
-                        : new EventBody(sender, EventTypes.MESSAGE, null, content));
+                body);
         pendingEvents.add(heads[originIndex]);
         pendingOrigins.set(originIndex);
         return heads[originIndex].id();
