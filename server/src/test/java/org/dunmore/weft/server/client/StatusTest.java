@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -44,6 +45,17 @@ class StatusTest {
         for (String indexes : List.of("-1", "1,,2", "9999999999", "1,".repeat(500) + "1")) {
             amal.get(path + indexes).assertError(400, "M_INVALID_PARAM");
         }
+    }
+
+    @Test
+    void lastEventOfTheUnreadRangeAcceptsAReceiptAfterAnErasureEvent() {
+        String eventId = amal.sendText(roomId, "last").getString("event_id");
+        for (int round = 0; round < 2; round++) {
+            ApiFixture.runOnLoop(() -> server.rooms.authorErasure(server.getRoom(roomId), Map.of()));
+
+            assertThat(amal.get(prefix + "/unread").getString("last_event_id")).isEqualTo(eventId);
+        }
+        amal.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, "{}").assertOk();
     }
 
     @Test

@@ -41,6 +41,7 @@ public final class StatusEndpoints {
     private final SessionRouter routes;
     private final RoomAccess rooms;
     private final LateArrivals lateArrivals;
+    private final LastUserEvents lastEvents = new LastUserEvents();
     private final RateLimiter holdersLimiter;
     private final TimelineApi timeline;
     private final Reachability reachability;
@@ -161,7 +162,7 @@ public final class StatusEndpoints {
 
     private Response getUnreadRange(Request request) {
         Room room = getRoom(request, routes.authenticateRequest(request));
-        int lastPosition = room.getLength() - 1;
+        int lastPosition = lastEvents.findLastPosition(room);
         return Response.fromJson(JsonFields.createObject()
                 .put("from", timeline.openAccess(request).createUnreadToken())
                 .put("last_event_id", room.getEvent(lastPosition).getId().toString())

@@ -1,0 +1,29 @@
+package org.dunmore.weft.server.client.status;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+
+/** Finds the last event of a room that a receipt can name. It reads each merge or inert event at the end of a log once. */
+final class LastUserEvents {
+    private final Int2ObjectMap<Search> searchesByRoomNumber = new Int2ObjectOpenHashMap<>();
+
+    private record Search(int logLength, int position) {}
+
+    /** Returns the position of the last accepted event that has a sender. */
+    int findLastPosition(Room room) {
+        Search previous = searchesByRoomNumber.getOrDefault(room.getNumber(), new Search(1, 0));
+        int position = room.getLength() - 1;
+        while (position >= previous.logLength && !isUserEvent(room.getEvent(position))) {
+            position--;
+        }
+        int result = position < previous.logLength ? previous.position : position;
+        searchesByRoomNumber.put(room.getNumber(), new Search(room.getLength(), result));
+        return result;
+    }
+
+    private static boolean isUserEvent(StoredEvent event) {
+        return event.isAccepted() && !event.isMerge();
+    }
+}
