@@ -7,6 +7,8 @@ import java.awt.geom.AffineTransform;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import javax.imageio.ImageIO;
@@ -41,7 +43,7 @@ final class ThumbnailRenderer {
     /** Returns a PNG image if the source has transparency, and otherwise a JPEG image. Throws {@link MatrixException}. */
     static byte[] renderThumbnail(Path path, ThumbnailSize size) throws IOException {
         BufferedImage thumbnail;
-        try (TimedInput input = new TimedInput(path)) {
+        try (TimedInput input = new TimedInput(path, TIMEOUT)) {
             String format = detectFormat(input);
             if (input.length() > MAX_FILE_BYTES) {
                 throw MatrixException.createTooLargeError("the image has " + input.length()
@@ -144,8 +146,11 @@ final class ThumbnailRenderer {
         return target;
     }
 
-    /** Ends the decoding after {@link #TIMEOUT}. Reads are short, because a JPEG scan of a few bytes can cost a pass over the image. */
-    private static final class TimedInput extends FileImageInputStream {
+    /**
+     * Ends the decoding after a timeout in CPU time, which a pause or a busy host does not use up. Reads are short, because
+     * a JPEG scan of a few bytes can cost a pass over the image.
+     */
+    static final class TimedInput extends FileImageInputStream {
         private static final int MAX_READ_BYTES = 256;
 
         /** A file may take this many reads, and one more for each {@link #BYTES_PER_READ}. */
@@ -153,11 +158,15 @@ final class ThumbnailRenderer {
 
         private static final int BYTES_PER_READ = 64;
 
-        private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+        private final Duration timeout;
+        private final long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         private long readCount;
 
-        TimedInput(Path path) throws IOException {
+        TimedInput(Path path, Duration timeout) throws IOException {
             super(path.toFile());
+            this.timeout = timeout;
         }
 
         @Override
@@ -176,9 +185,9 @@ final class ThumbnailRenderer {
             if (++readCount > FREE_READ_COUNT + streamPos / BYTES_PER_READ) {
                 throw MatrixException.createTooLargeError("the image has too many small segments");
             }
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (THREADS.getCurrentThreadCpuTime() - startCpuNanos > timeout.toNanos()) {
                 throw MatrixException.createTooLargeError(
-                        "decoding the image takes over " + TIMEOUT.toSeconds() + " s");
+                        "decoding the image takes over " + timeout.toSeconds() + " s of CPU time");
             }
         }
     }

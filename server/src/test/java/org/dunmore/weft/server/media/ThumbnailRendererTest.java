@@ -15,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -141,6 +142,22 @@ class ThumbnailRendererTest {
         image.writeBytes(jpeg, 2, jpeg.length - 2);
         assertThatThrownBy(() -> renderImage(image.toByteArray(), ThumbnailSize.CROP_96))
                 .hasMessageContaining("color profile exceeds the limit");
+    }
+
+    @Test
+    void onlyCpuTimeCountsTowardTheTimeout() throws IOException, InterruptedException {
+        Path path = Files.write(directory.resolve("image"), new byte[] {7});
+        Duration timeout = Duration.ofMillis(200);
+        try (ThumbnailRenderer.TimedInput input = new ThumbnailRenderer.TimedInput(path, timeout)) {
+            Thread.sleep(timeout.multipliedBy(2));
+            assertThat(input.read()).isEqualTo(7);
+
+            long endNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() + timeout.toNanos();
+            while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() <= endNanos) {
+                Thread.onSpinWait();
+            }
+            assertThatThrownBy(input::read).hasMessageContaining("of CPU time");
+        }
     }
 
     @Test
