@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * an eighth more, so that similar users do not abort each other's transfers in turn. An address may stand for many
  * people behind a NAT or a reverse proxy, so it loses its own oldest large lease instead of being refused.
  */
-final class FairPool {
+public final class FairPool {
     private final long capacity;
     private final Map<String, Holder> holdersByClientId = new HashMap<>();
     private long usedAmount;
 
-    FairPool(long capacity) {
+    public FairPool(long capacity) {
         this.capacity = capacity;
     }
 
@@ -31,12 +31,12 @@ final class FairPool {
     }
 
     /** Returns an empty lease. {@code evictionListener} runs after an eviction closed it, and must free the resource. */
-    Lease openLease(String clientId, Runnable evictionListener) {
+    public Lease openLease(String clientId, Runnable evictionListener) {
         return new Lease(clientId, evictionListener);
     }
 
-    /** The amount that one connection holds. */
-    final class Lease {
+    /** The amount that one connection or request holds. */
+    public final class Lease {
         private final Runnable evictionListener;
         private String clientId;
 
@@ -52,7 +52,7 @@ final class FairPool {
         }
 
         /** Returns false, and keeps the previous amount, if {@code newAmount} is refused or the lease is closed. */
-        boolean trySetAmount(long newAmount) {
+        public boolean trySetAmount(long newAmount) {
             if (closed) {
                 return false;
             }
@@ -84,7 +84,7 @@ final class FairPool {
             recordAmount(movedAmount);
         }
 
-        void close() {
+        public void close() {
             recordAmount(0);
             closed = true;
         }

@@ -28,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The users of this server and their passwords. Failures are {@link MatrixException}s. */
 public final class Accounts {
+    private static final String OPERATOR_CLIENT_ID = "operator";
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
     private static final String DEACTIVATED = "deactivated";
 
@@ -78,7 +79,7 @@ public final class Accounts {
     public CompletableFuture<String> createUser(String localpart, String password) {
         String userId = toUserId(localpart);
         requireUnused(userId);
-        return hashPassword(password).thenApply(passwordHash -> {
+        return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
             insertUser(userId, passwordHash);
             return userId;
         });
@@ -87,7 +88,7 @@ public final class Accounts {
     /** Sets a password for the operator, and logs out all devices of the user. It works on a full disk. */
     public CompletableFuture<Void> resetPassword(String localpart, String password) {
         String userId = getExistingUserId(localpart);
-        return hashPassword(password).thenAccept(passwordHash -> {
+        return hashPassword(OPERATOR_CLIENT_ID, password).thenAccept(passwordHash -> {
             if (deactivatedUserIds.contains(userId)) {
                 throw new MatrixException(
                         403,
@@ -111,7 +112,7 @@ public final class Accounts {
 
     public CompletableFuture<Void> reactivateUser(String localpart, String password) {
         String userId = getExistingUserId(localpart);
-        return hashPassword(password).thenAccept(passwordHash -> {
+        return hashPassword(OPERATOR_CLIENT_ID, password).thenAccept(passwordHash -> {
             if (!deactivatedUserIds.remove(userId)) {
                 throw MatrixException.createInvalidParameterError("user " + userId + " is not deactivated");
             }
@@ -184,8 +185,8 @@ public final class Accounts {
                 || memberEvents.stream().anyMatch(event -> event.getSender().equals(userId));
     }
 
-    CompletableFuture<ObjectNode> hashPassword(String password) {
-        return hasher.hashPassword(password);
+    CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
+        return hasher.hashPassword(clientId, password);
     }
 
     /** Creates an account. Nobody can log in to it again if {@code passwordHash} is null. */
@@ -198,7 +199,7 @@ public final class Accounts {
     /** Fails if the password is replaced while the hash is computed, so that a user cannot undo an operator's reset. */
     CompletableFuture<Void> changePassword(String userId, String password) {
         JsonNode oldHash = findPasswordHash(userId);
-        return hashPassword(password).thenAccept(newHash -> {
+        return hashPassword(userId, password).thenAccept(newHash -> {
             if (!Objects.equals(oldHash, findPasswordHash(userId))) {
                 throw MatrixException.createForbiddenError("another request has changed the password");
             }
@@ -206,11 +207,13 @@ public final class Accounts {
         });
     }
 
-    CompletableFuture<Boolean> verifyPassword(String userId, String password) {
+    /** See {@link PasswordHasher#verifyPassword}. */
+    CompletableFuture<Boolean> verifyPassword(
+            String clientId, String userId, String password, Runnable admissionCheck) {
         JsonNode passwordHash = findPasswordHash(userId);
 
         // The password may be reset while the hash is computed.
-        return hasher.verifyPassword(password, passwordHash)
+        return hasher.verifyPassword(clientId, password, passwordHash, admissionCheck)
                 .thenApply(matches -> matches && Objects.equals(passwordHash, findPasswordHash(userId)));
     }
 

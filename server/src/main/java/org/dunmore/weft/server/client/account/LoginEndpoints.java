@@ -102,15 +102,15 @@ public final class LoginEndpoints {
     }
 
     private CompletableFuture<Response> logIn(Request request) {
-        addressLimiter.acquirePermit(
-                request.getAddressId(context.config().client().trustedProxies()));
+        String addressId = getAddressId(request);
+        addressLimiter.acquirePermit(addressId);
         JsonFields body = JsonFields.parseBody(request);
         if (!body.getString("type").equals(PASSWORD_TYPE)) {
             throw new MatrixException(400, "M_UNKNOWN", "type must be " + PASSWORD_TYPE);
         }
         String userId = parseUserId(body);
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
-        return verifyPassword(request, userId, body).thenApply(matches -> {
+        return verifyPassword(request, addressId, userId, body).thenApply(matches -> {
             if (!matches) {
                 throw MatrixException.createForbiddenError(WRONG_PASSWORD);
             }
@@ -129,18 +129,28 @@ public final class LoginEndpoints {
         return (user.startsWith("@") ? user : "@" + user + ":" + context.serverName()).toLowerCase(Locale.ROOT);
     }
 
-    private CompletableFuture<Boolean> verifyPassword(Request request, String userId, JsonFields credentials) {
+    private String getAddressId(Request request) {
+        return request.getAddressId(context.config().client().trustedProxies());
+    }
+
+    /** An attempt holds its permits only while its hash runs, so attempts that wait do not count as failed. */
+    private CompletableFuture<Boolean> verifyPassword(
+            Request request, String clientId, String userId, JsonFields credentials) {
         String password = credentials.getString("password");
-        String addressKey = request.getAddressId(context.config().client().trustedProxies()) + " " + userId;
-        addressFailureLimiter.acquirePermit(addressKey);
-        userFailureLimiter.acquirePermit(userId);
-        return accounts.verifyPassword(userId, password).thenApply(matches -> {
-            if (matches) {
-                addressFailureLimiter.releasePermit(addressKey);
-                userFailureLimiter.releasePermit(userId);
-            }
-            return matches;
-        });
+        String addressKey = getAddressId(request) + " " + userId;
+        Runnable acquirePermits = () -> {
+            userFailureLimiter.requirePermit(userId);
+            addressFailureLimiter.acquirePermit(addressKey);
+            userFailureLimiter.acquirePermit(userId);
+        };
+        return accounts.verifyPassword(clientId, userId, password, acquirePermits)
+                .thenApply(matches -> {
+                    if (matches) {
+                        addressFailureLimiter.releasePermit(addressKey);
+                        userFailureLimiter.releasePermit(userId);
+                    }
+                    return matches;
+                });
     }
 
     private CompletableFuture<Response> changePassword(Request request, Session session) {
@@ -178,7 +188,7 @@ public final class LoginEndpoints {
         if (!PASSWORD_TYPE.equals(auth.findString("type"))) {
             return CompletableFuture.completedFuture(InteractiveAuth.requestStage(PASSWORD_TYPE));
         }
-        return verifyPassword(request, session.userId(), auth)
+        return verifyPassword(request, session.userId(), session.userId(), auth)
                 .thenCompose(matches -> matches
                         ? action.get().thenApply(_ -> Response.EMPTY_OBJECT)
                         : CompletableFuture.completedFuture(

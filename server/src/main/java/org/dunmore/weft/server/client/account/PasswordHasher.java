@@ -3,10 +3,9 @@ package org.dunmore.weft.server.client.account;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.bouncycastle.crypto.generators.Argon2BytesGenerator;
@@ -27,40 +26,42 @@ final class PasswordHasher {
     private static final int ITERATIONS = 5;
     private static final int SALT_BYTES = 16;
     private static final int HASH_BYTES = 32;
-    private static final int MAX_QUEUED_HASHES = 256;
-    private static final long BUSY_RETRY_MILLIS = 2000;
 
     private final Executor eventLoop;
+    private final HashQueue queue = new HashQueue();
+
     /** The thread exits when idle, so this object needs no shutdown. */
     private final Executor worker = new ThreadPoolExecutor(
             0,
             1,
             5,
             TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_HASHES),
+            new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("argon2").daemon().factory());
 
     PasswordHasher(Executor eventLoop) {
         this.eventLoop = eventLoop;
     }
 
-    /** Returns the settings, salt and hash to store. */
-    CompletableFuture<ObjectNode> hashPassword(String password) {
+    /** Returns the settings, salt and hash to store. {@code clientId} is the requesting user or address. */
+    CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
         if (password.isEmpty()) {
             throw new MatrixException(400, "M_WEAK_PASSWORD", "password must not be empty");
         }
         ObjectNode settings = createSettings();
-        return submitHash(password, settings).thenApply(hash -> settings.put("hash", hash));
+        return submitHash(clientId, password, settings, () -> {}).thenApply(hash -> settings.put("hash", hash));
     }
 
-    /** Without {@code storedHash} it takes the same time and fails in the same ways, which hides whether a user exists. */
-    CompletableFuture<Boolean> verifyPassword(String password, @Nullable JsonNode storedHash) {
-        if (storedHash == null) {
-            return submitHash(password, createSettings()).thenApply(_ -> false);
-        }
-        return submitHash(password, storedHash)
-                .thenApply(hash ->
-                        MessageDigest.isEqual(hash, storedHash.get("hash").binaryValue()));
+    /**
+     * Without {@code storedHash} it takes the same time and fails in the same ways, which hides whether a user exists.
+     *
+     * @param admissionCheck runs after the callbacks of all earlier hashes, and throws to refuse this one
+     */
+    CompletableFuture<Boolean> verifyPassword(
+            String clientId, String password, @Nullable JsonNode storedHash, Runnable admissionCheck) {
+        return submitHash(clientId, password, storedHash == null ? createSettings() : storedHash, admissionCheck)
+                .thenApply(hash -> storedHash != null
+                        && MessageDigest.isEqual(hash, storedHash.get("hash").binaryValue()));
     }
 
     private static ObjectNode createSettings() {
@@ -70,14 +71,14 @@ final class PasswordHasher {
                 .put("salt", Secrets.createBytes(SALT_BYTES));
     }
 
-    private CompletableFuture<byte[]> submitHash(String password, JsonNode settings) {
+    private CompletableFuture<byte[]> submitHash(
+            String clientId, String password, JsonNode settings, Runnable admissionCheck) {
         JsonFields.requireMaxBytes("password", password, MAX_PASSWORD_BYTES);
-        try {
+        return queue.enqueueTask(clientId, () -> {
+            admissionCheck.run();
             return CompletableFuture.supplyAsync(() -> computeHash(password, settings), worker)
                     .whenCompleteAsync((_, _) -> {}, eventLoop);
-        } catch (RejectedExecutionException e) {
-            throw MatrixException.createLimitExceededError("too many password checks are waiting", BUSY_RETRY_MILLIS);
-        }
+        });
     }
 
     private static byte[] computeHash(String password, JsonNode settings) {

@@ -74,7 +74,8 @@ public final class RegistrationEndpoints {
                 body.getBoolean("inhibit_login", false) ? null : Devices.DeviceOptions.parse(body);
         return password == null
                 ? CompletableFuture.completedFuture(finishRegistration(userId, null, token, device))
-                : accounts.hashPassword(password).thenApply(hash -> finishRegistration(userId, hash, token, device));
+                : accounts.hashPassword(getAddressId(request), password)
+                        .thenApply(hash -> finishRegistration(userId, hash, token, device));
     }
 
     /** Repeats the checks, because other requests ran while the password was hashed. */
@@ -100,7 +101,10 @@ public final class RegistrationEndpoints {
             throw MatrixException.createForbiddenError(
                     "registration is closed; ask the server's operator for an account");
         }
-        addressLimiter.acquirePermit(
-                request.getAddressId(context.config().client().trustedProxies()));
+        addressLimiter.acquirePermit(getAddressId(request));
+    }
+
+    private String getAddressId(Request request) {
+        return request.getAddressId(context.config().client().trustedProxies());
     }
 }

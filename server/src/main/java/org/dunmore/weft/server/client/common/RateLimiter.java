@@ -4,6 +4,7 @@ import java.util.Map;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link TokenBucket} for each key. It permits everything if the configuration has {@code rate_limit = false}. */
 public final class RateLimiter {
@@ -30,16 +31,15 @@ public final class RateLimiter {
 
     /** Like {@link #acquirePermit}, but one available permit suffices for {@code permitCount}. The rest is a debt. */
     public void acquirePermits(String key, int permitCount) {
-        if (!context.config().client().rateLimit()) {
-            return;
+        TokenBucket bucket = findAvailableBucket(key);
+        if (bucket != null) {
+            bucket.spendTokens(context.time().getMonotonicMillis(), permitCount);
         }
-        TokenBucket bucket = buckets.computeIfAbsent(key, _ -> new TokenBucket(1000.0 / intervalMillis, burstCount));
-        long nowMillis = context.time().getMonotonicMillis();
-        long retryAfterMillis = bucket.getAvailableMillis(nowMillis) - nowMillis;
-        if (retryAfterMillis > 0) {
-            throw MatrixException.createLimitExceededError("too many " + description, retryAfterMillis);
-        }
-        bucket.spendTokens(nowMillis, permitCount);
+    }
+
+    /** Like {@link #acquirePermit}, but takes none. */
+    public void requirePermit(String key) {
+        var _ = findAvailableBucket(key);
     }
 
     public void releasePermit(String key) {
@@ -47,5 +47,19 @@ public final class RateLimiter {
         if (bucket != null) {
             bucket.spendTokens(context.time().getMonotonicMillis(), -1);
         }
+    }
+
+    /** Returns null without rate limits, and throws if {@code key} has no permit. */
+    private @Nullable TokenBucket findAvailableBucket(String key) {
+        if (!context.config().client().rateLimit()) {
+            return null;
+        }
+        TokenBucket bucket = buckets.computeIfAbsent(key, _ -> new TokenBucket(1000.0 / intervalMillis, burstCount));
+        long nowMillis = context.time().getMonotonicMillis();
+        long retryAfterMillis = bucket.getAvailableMillis(nowMillis) - nowMillis;
+        if (retryAfterMillis > 0) {
+            throw MatrixException.createLimitExceededError("too many " + description, retryAfterMillis);
+        }
+        return bucket;
     }
 }
