@@ -51,21 +51,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         writer = new ResponseWriter(this, channel, share);
     }
 
-    /** Returns a TLS handler whose handshake and incomplete record, of up to 16 KiB, count toward the client's share. */
     SslHandler createTlsHandler(SslContext tls) {
-        return new SslHandler(tls.newEngine(channel.alloc()), this::scheduleTask) {
-            private int reservedBytes;
-
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
-                super.channelRead(context, input);
-                int previousBytes = reservedBytes;
-                reservedBytes = actualReadableBytes();
-                if (channel.isActive() && !share.tryReserveRequestBytes(reservedBytes - previousBytes)) {
-                    HttpConnection.this.close();
-                }
-            }
-        };
+        return new ClientTlsHandler(tls.newEngine(channel.alloc()), this);
     }
 
     /**

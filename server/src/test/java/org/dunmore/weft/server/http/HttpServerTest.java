@@ -509,6 +509,21 @@ class HttpServerTest implements CommitGate {
         waitUntil(() -> server.requestPool.getUsedAmount() == 0);
     }
 
+    @Test
+    void fragmentsOfATlsHandshakeCountTowardTheLimit() throws Exception {
+        startTlsServer(new HttpLimits(4, 1000, 6000, 1000, 60_000));
+        // A complete record of 4,096 bytes, which starts a ClientHello of 28,672 bytes.
+        String recordHeader = new String(HexFormat.of().parseHex("1603031000"), UTF_8);
+        String firstRecord = recordHeader + new String(HexFormat.of().parseHex("01007000"), UTF_8) + "x".repeat(4092);
+        try (Socket larger = sendRequest(firstRecord + recordHeader + "x".repeat(3000))) {
+            waitUntil(() -> server.requestPool.getUsedAmount() >= 5000);
+            try (Socket _ = sendRequest(firstRecord)) {
+                assertThat(larger.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
+    }
+
     private void startTlsServer(HttpLimits limits) throws Exception {
         SigningKey signingKey = SigningKey.generate();
         ServerCertificate issued =
