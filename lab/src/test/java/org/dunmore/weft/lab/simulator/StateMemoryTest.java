@@ -1,0 +1,98 @@
+package org.dunmore.weft.lab.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A member's valid state events must not fill the heap of the servers that store them. */
+class StateMemoryTest {
+    private static final int NAME_COUNT = 3000;
+    private static final int LEVELS_EVENT_COUNT = 150;
+
+    /** Holds for a second round of events, once the first has filled the caches. */
+    private static final long MAX_GROWTH_BYTES = 2 << 20;
+
+    private final Fixture fixture = Fixture.createFixture(2);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "notifications", "users"})
+    void powerLevelsWithNewNamesTakeBoundedHeap(String propertyName) {
+        assertBoundedGrowth(
+                LEVELS_EVENT_COUNT,
+                1,
+                number -> fixture.getUser(0)
+                        .createBody(
+                                EventTypes.POWER_LEVELS,
+                                "",
+                                "{\"" + propertyName + "\":{" + joinNames(number, ":1") + "}}"));
+    }
+
+    @Test
+    void roomsWithManyCreatorsTakeBoundedHeap() {
+        long[] retainedBytes = new long[2];
+        for (int round = 0; round < retainedBytes.length; round++) {
+            for (int index = 0; index < 80; index++) {
+                String content = "{\"additional_creators\":[" + joinNames(index, "") + "]}";
+                fixture.getServer(0)
+                        .getNode()
+                        .getRooms()
+                        .createRoom(fixture.getUser(0).id(), content.getBytes(UTF_8));
+                fixture.simulation().runFor(100);
+            }
+            retainedBytes[round] = RetainedSize.measureBytes(fixture.getServer(0));
+        }
+
+        assertThat(retainedBytes[1] - retainedBytes[0]).isLessThan(MAX_GROWTH_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail("each state event keeps a record in the heap")
+    void manySmallStateEventsTakeBoundedHeap() {
+        assertBoundedGrowth(15_000, 500, _ -> fixture.getUser(0).createBody("org.example.note", "", "{}"));
+    }
+
+    private void assertBoundedGrowth(int eventCount, int batchSize, IntFunction<EventBody> createBody) {
+        sendEvents(0, eventCount, batchSize, createBody);
+        long[] startBytes = measureServers();
+        sendEvents(eventCount, eventCount, batchSize, createBody);
+        long[] endBytes = measureServers();
+        fixture.restartServer(1, _ -> {});
+        fixture.awaitEvent(1, fixture.sendMessage(0));
+
+        assertThat(endBytes[0] - startBytes[0]).as("origin").isLessThan(MAX_GROWTH_BYTES);
+        assertThat(endBytes[1] - startBytes[1]).as("peer").isLessThan(MAX_GROWTH_BYTES);
+        assertThat(measureServers()[1] - startBytes[1]).as("restarted peer").isLessThan(MAX_GROWTH_BYTES);
+    }
+
+    private void sendEvents(int firstNumber, int eventCount, int batchSize, IntFunction<EventBody> createBody) {
+        for (int start = firstNumber; start < firstNumber + eventCount; start += batchSize) {
+            List<EventBody> bodies = IntStream.range(start, start + batchSize)
+                    .mapToObj(createBody)
+                    .toList();
+            fixture.awaitEvent(
+                    1, fixture.simulation().awaitResult(fixture.getUser(0).sendEvents(fixture.roomId(), bodies)));
+        }
+    }
+
+    private long[] measureServers() {
+        return fixture.simulation().getServers().stream()
+                .mapToLong(RetainedSize::measureBytes)
+                .toArray();
+    }
+
+    private static String joinNames(int number, String suffix) {
+        return IntStream.range(0, NAME_COUNT)
+                .mapToObj(index -> "\"@" + number + "." + index + ":s\"" + suffix)
+                .collect(joining(","));
+    }
+}
