@@ -28,6 +28,7 @@ public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     private final PathNode root = new PathNode();
+    private final WaitingBodies waitingBodies = new WaitingBodies();
     private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
     private Interceptor interceptor = (request, handler) -> handler.handleRequest(request);
     private Function<Request, String> clientIdentifier = request -> request.getAddressId(Set.of());
@@ -117,7 +118,7 @@ public final class Router {
         Consumer<Throwable> failureHandler = failureHandlerFactory.get();
         CompletableFuture<Response> future;
         try {
-            future = interceptor.interceptRequest(request, route.handler);
+            future = runHandler(request, route);
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
             future = CompletableFuture.failedFuture(e);
         }
@@ -125,6 +126,24 @@ public final class Router {
         Consumer<Throwable> currentTaskHandler = future.isDone() ? failureHandler : _ -> {};
         var _ = future.whenComplete((response, exception) ->
                 responder.accept(exception == null ? response : toResponse(route.name, exception, currentTaskHandler)));
+    }
+
+    /** Counts a large body until the handler finishes, which may be after the client has disconnected. */
+    private CompletableFuture<Response> runHandler(Request request, Route route) {
+        if (request.getMethod().equals("GET") || request.getMethod().equals("HEAD")) {
+            // No handler reads it, and a canceled long poll never finishes.
+            request.setBody(new byte[0]);
+        }
+        int byteCount = request.getBody().length;
+        if (byteCount <= ClientShare.GUARANTEED_REQUEST_BYTES) {
+            return interceptor.interceptRequest(request, route.handler);
+        }
+        String clientId = identifyClient(request);
+        waitingBodies.requireCapacity(clientId, byteCount);
+        CompletableFuture<Response> future = interceptor.interceptRequest(request, route.handler);
+        waitingBodies.addBytes(clientId, byteCount);
+        var _ = future.whenComplete((_, _) -> waitingBodies.addBytes(clientId, -byteCount));
+        return future;
     }
 
     private Route findRoute(Request request) {
