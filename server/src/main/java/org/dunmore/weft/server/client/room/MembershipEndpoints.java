@@ -98,7 +98,9 @@ public final class MembershipEndpoints {
     private CompletableFuture<Response> joinByIdOrAlias(Request request, Session session) {
         String target = request.getPathParameter("roomId");
         return target.startsWith("#")
-                ? aliases.resolveAlias(target)
+                ? memberships
+                        .pendingJoins
+                        .failIfLeft(session.userId(), aliases.resolveAlias(target), Aliases.ResolvedAlias::roomId)
                         .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers()))
                 : joinRoom(request, session, RoomAccess.parseRoomId(request), List.of());
     }

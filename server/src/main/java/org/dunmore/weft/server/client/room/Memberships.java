@@ -73,9 +73,12 @@ public final class Memberships {
 
     /** Completes with the room when this server holds its history and may author the user's join. */
     CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        return context.gateway()
-                .prepareJoin(roomId, userId, candidateServers)
-                .thenCompose(_ -> rooms.prepareRoom(roomId));
+        return pendingJoins.failIfLeft(
+                userId,
+                context.gateway()
+                        .prepareJoin(roomId, userId, candidateServers)
+                        .thenCompose(_ -> rooms.prepareRoom(roomId)),
+                Room::getId);
     }
 
     CompletableFuture<Void> joinRoom(
@@ -92,6 +95,7 @@ public final class Memberships {
         if (invite.isPresent()) {
 
             declinedInvites.addDecline(userId, invite.get(), reason);
+            pendingJoins.recordLeave(userId, roomId);
             context.gateway().deleteInvite(userId, roomId);
             return CompletableFuture.completedFuture(null);
         }
@@ -101,6 +105,7 @@ public final class Memberships {
                 changeMembership(room, userId, userId, Membership.LEAVE, reason);
             } else {
                 deferredLeaves.addLeave(room, userId, reason);
+                pendingJoins.recordLeave(userId, roomId);
             }
         });
     }
@@ -129,6 +134,9 @@ public final class Memberships {
         validateInvite(target, content, room.getServers().isFederated());
         StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
         if (sender.equals(target)) {
+            if (!RoomAccess.isJoined(room, target)) {
+                pendingJoins.recordLeave(target, room.getId());
+            }
             context.gateway().deleteInvite(target, room.getId());
         }
         return event;

@@ -1,0 +1,82 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Joins that wait for a room's history, and whose clients may have given up. */
+class WaitingJoinTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
+    private final String roomId = amal.createRoom("{'preset':'public_chat'}");
+
+    @BeforeEach
+    void delayJoins() {
+        server.gateway.joinOutcome = new CompletableFuture<>();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declineEndsAnEarlierJoin(boolean isRemoteInvite) {
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        Room room = server.getRoom(roomId);
+        StoredEvent invite = room.getEvent(room.getLength() - 1);
+        if (isRemoteInvite) {
+            server.gateway.addInvite(bo.id, room.getId(), invite.getId(), invite.getBody());
+        }
+        List<CompletableFuture<Reply>> joins = List.of(
+                bo.startRequest("POST", "/join/" + roomId, "{}"),
+                bo.startRequest("PUT", "/rooms/" + roomId + "/state/m.room.member/" + bo.id, "{'membership':'join'}"));
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        bo.get("/_weft/client/v1/joins").assertBody("{'joins':[]}");
+
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        joins.forEach(join -> join.join().assertError(403, "M_FORBIDDEN"));
+        assertThat(room.getCurrentState().getMembership(bo.id)).isEqualTo(Membership.LEAVE);
+        bo.joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void joinAfterALeaveSucceedsBesideAnEarlierOne() {
+        CompletableFuture<Reply> earlierJoin = bo.startRequest("POST", "/join/" + roomId, "{}");
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        CompletableFuture<Reply> laterJoin = bo.startRequest("POST", "/join/" + roomId, "{}");
+
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        earlierJoin.join().assertError(403, "M_FORBIDDEN");
+        laterJoin.join().assertOk();
+    }
+
+    /** The fixture has no request pool, which is also the case after a disconnect. */
+    @Test
+    void bodiesOfWaitingJoinsAreLimitedForEachUser() {
+        String body = "{'padding':'" + "x".repeat(250_000) + "'}";
+        List<CompletableFuture<Reply>> joins = IntStream.range(0, 100)
+                .mapToObj(_ -> bo.startRequest("POST", "/join/" + roomId, body))
+                .toList();
+        assertThat(joins.getLast()).succeedsWithin(Duration.ofSeconds(30));
+        joins.getLast().join().assertError(429, "M_LIMIT_EXCEEDED");
+        assertThat(joins).filteredOn(join -> !join.isDone()).hasSize((16 << 20) / body.length());
+        amal.post("/createRoom", body).assertOk();
+
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        bo.post("/join/" + roomId, body).assertOk();
+    }
+}
