@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.Erasure;
@@ -27,6 +29,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.IdTable;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -176,7 +179,7 @@ public final class RoomRegistry {
             while (hasTooManyTips(room) && canMerge(room)) {
                 authorMerge(room);
             }
-            parentPositions = selectParents(room);
+            parentPositions = hasTooManyTips(room) ? selectFirstParents(room, body.sender()) : selectParents(room);
             event = createOwnEvent(room, parentPositions, body);
             frontier = room.mergeFrontiersAfter(parentPositions);
             requireAuthorized(room, event, frontier);
@@ -293,6 +296,32 @@ public final class RoomRegistry {
             positions.add(0, ownBranch.headPosition);
         }
         return positions.toIntArray();
+    }
+
+    /**
+     * Returns the positions of 64 tips for the first event of this origin, which cannot merge the others beforehand: those
+     * that hold the state which authorizes {@code sender}, and then the newest.
+     */
+    private static int[] selectFirstParents(Room room, String sender) {
+        List<StoredEvent> tips = room.getChains().getTips().stream()
+                .map(tip -> room.getEvent(tip.headPosition))
+                .toList()
+                .reversed();
+        RoomState state = room.getCurrentState();
+        Stream<StoredEvent> authorizingTips = Stream.of(
+                        state.get(EventTypes.MEMBER, sender),
+                        state.get(EventTypes.JOIN_RULES, ""),
+                        state.get(EventTypes.POWER_LEVELS, ""))
+                .filter(Objects::nonNull)
+                .flatMap(event -> tips.stream()
+                        .filter(tip -> room.getStateGraph().includesEvent(tip.getFrontierAfter(), event))
+                        .limit(1));
+        return Stream.concat(authorizingTips, tips.stream())
+                .mapToInt(StoredEvent::getPosition)
+                .distinct()
+                .limit(Event.MAX_PARENTS)
+                .sorted()
+                .toArray();
     }
 
     private Event createOwnEvent(Room room, int[] parentPositions, EventBody body) {
