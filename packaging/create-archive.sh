@@ -36,6 +36,8 @@ elif [[ $architecture == "$(uname -m)" ]]; then
 else
   echo "create-archive.sh: no runtime given for $architecture, so the target machine needs its own Java 25" >&2
 fi
+# install.sh copies only these, and not the keys or data that an operator creates beside them.
+(cd "$release" && touch release-files && find . -mindepth 1 | sort >release-files)
 mkdir -p build
 tar --create --gzip --owner=0 --group=0 --directory "$staging" --file "build/$name.tar.gz" "$name"
 echo "$PWD/build/$name.tar.gz"

@@ -13,6 +13,7 @@ directory=$(mktemp -d -t weft-operations-XXXXXX)
 trap 'stop_jobs; rm -rf "$directory"' EXIT
 
 tar --extract --file "${1-$(packaging/create-archive.sh)}" --directory "$directory" --strip-components 1
+((EUID != 0)) || scripts/test-install.sh "$directory"
 mkdir "$directory/sites"
 cd "$directory/sites"
 unset JAVA_HOME WEFT_ROOT WEFT_RELEASE WEFT_JVM_OPTIONS
