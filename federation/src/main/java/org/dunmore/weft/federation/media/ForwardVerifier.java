@@ -9,7 +9,7 @@ import org.dunmore.weft.federation.wire.MediaMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the citations that forward a file, and fetches what local users forward, so that both outlast the erasure of the
+ * Verifies the citations that forward a file, and fetches and retains what local users forward, so that both outlast the erasure of the
  * original. It works in the background, because views cannot be read during an append.
  */
 final class ForwardVerifier {
@@ -24,7 +24,7 @@ final class ForwardVerifier {
 
     private record NewCitation(Citation citation) implements Job {}
 
-    /** Visits the unverified citations of one file, or of all if {@code id} is null. */
+    /** Visits the citations of one file, or of all if {@code id} is null. */
     private record Scan(@Nullable MediaId id) implements Job {}
 
     private final MediaContext context;
@@ -80,7 +80,8 @@ final class ForwardVerifier {
     private void continueScan(Scan scan, @Nullable Citation previous) {
         for (Citation citation : index.listCitationsAfter(scan.id, previous, MAX_SCANNED_COUNT)) {
             jobs.put(scan, citation);
-            if (!index.isVerified(citation) && isForward(citation)) {
+            boolean secured = index.isVerified(citation) && context.files().findUploader(citation.mediaId()) != null;
+            if (!secured && isForward(citation)) {
                 secureForward(citation);
                 return;
             }
@@ -97,14 +98,30 @@ final class ForwardVerifier {
             return;
         }
         boolean verified = context.rights().tryVerify(citation);
-        if (context.rights().findOriginal(citation).equals(citation)) {
+        if (context.files().findUploader(citation.mediaId()) != null) {
             return;
         }
         var _ = context.files().findManifest(citation.mediaId()).thenAccept(manifest -> {
-            if (!verified || manifest.isEmpty()) {
-                var _ = fetcher.fetchFile(
-                        citation, citation.getSender(), MediaMessage.ManifestRequest.MAX_HOP_LIMIT, 0);
+            if (verified && manifest.isPresent()) {
+                if (index.isVerified(citation)) {
+                    context.files().retainFile(citation.mediaId(), manifest.get(), citation.getSender());
+                }
+            } else if (!context.rights().findOriginal(citation).equals(citation)) {
+                fetchOriginal(citation);
             }
         });
+    }
+
+    private void fetchOriginal(Citation citation) {
+        var _ = fetcher.fetchFile(
+                        citation,
+                        citation.getSender(),
+                        MediaMessage.ManifestRequest.MAX_HOP_LIMIT,
+                        MediaFetcher.USER_DEMAND_MILLIS)
+                .thenAccept(stored -> {
+                    if (stored) {
+                        enqueueFile(citation.mediaId());
+                    }
+                });
     }
 }

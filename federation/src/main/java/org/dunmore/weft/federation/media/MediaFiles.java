@@ -34,6 +34,9 @@ public interface MediaFiles {
 
     void closePartialFile(MediaId id);
 
+    /** Makes a fetched file an upload of {@code userId}, who has forwarded it, so that it is backed up and never evicted. */
+    void retainFile(MediaId id, MediaManifest manifest, String userId);
+
     /** Durably deletes the file, whole or partial, and its thumbnails. */
     CompletableFuture<?> deleteFile(MediaId id);
 }

@@ -1,8 +1,9 @@
 package org.dunmore.weft.federation.media;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -11,7 +12,6 @@ import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.MediaId;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Who may read a file: whoever is shown a verified citation of it. A citation is verified if its sender uploaded the file
@@ -37,19 +37,20 @@ final class MediaRights {
         verificationListener = listener;
     }
 
-    /** Returns a citation that {@code userId} is shown, a verified one if possible, or null. */
-    @Nullable
-    Citation findCitation(MediaId id, String userId) {
+    /** Returns whether {@code userId} is shown a citation that is or can be verified. */
+    boolean hasRight(MediaId id, String userId) {
         List<Citation> citations = listShownCitations(id, userId);
-        return citations.stream()
-                .filter(index::isVerified)
-                .findFirst()
-                .or(() -> citations.stream()
-                        .limit(MAX_CANDIDATE_COUNT)
-                        .filter(this::tryVerify)
-                        .findFirst())
-                .or(() -> findOldest(citations.stream()))
-                .orElse(null);
+        return citations.stream().anyMatch(index::isVerified)
+                || citations.stream().limit(MAX_CANDIDATE_COUNT).anyMatch(this::tryVerify);
+    }
+
+    /** Returns the best citation of each of a few rooms in which {@code userId} is shown one. Any may lead to the file. */
+    List<Citation> listCandidates(MediaId id, String userId) {
+        Set<Room> rooms = new HashSet<>();
+        return sortCitations(listShownCitations(id, userId).stream())
+                .filter(citation -> rooms.add(citation.room()))
+                .limit(MAX_CANDIDATE_COUNT)
+                .toList();
     }
 
     /** Returns whether {@code citation} is verified, and makes it so if its sender is shown a verified one. */
@@ -79,8 +80,9 @@ final class MediaRights {
     Citation findOriginal(Citation citation) {
         String serverName = context.getServerName();
         return citation.getSenderServer().equals(serverName)
-                ? findOldest(listShownCitations(citation.mediaId(), citation.getSender()).stream()
+                ? sortCitations(listShownCitations(citation.mediaId(), citation.getSender()).stream()
                                 .filter(other -> !other.getSenderServer().equals(serverName)))
+                        .findFirst()
                         .orElse(citation)
                 : citation;
     }
@@ -97,8 +99,12 @@ final class MediaRights {
                 .toList();
     }
 
-    private static Optional<Citation> findOldest(Stream<Citation> citations) {
-        return citations.min(Comparator.comparingLong(
-                citation -> citation.room().getEvent(citation.position()).getTimestamp()));
+    /** Sorts those in joined rooms first, then verified ones, then old ones. */
+    private Stream<Citation> sortCitations(Stream<Citation> citations) {
+        return citations.sorted(Comparator.comparing(
+                        (Citation citation) -> !citation.room().getServers().isJoined(context.getServerName()))
+                .thenComparing(citation -> !index.isVerified(citation))
+                .thenComparingLong(citation ->
+                        citation.room().getEvent(citation.position()).getTimestamp()));
     }
 }

@@ -3,9 +3,13 @@ package org.dunmore.weft.federation.media;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -20,6 +24,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -33,12 +38,20 @@ public final class MediaService {
     private static final int MANIFEST_REQUEST_COST = 50;
     private static final int UNREQUESTED_BYTES_PER_COST = 100;
 
+    private static final long DELETION_RETRY_MILLIS = 1000;
+
     private final MediaContext context;
     private final CitationIndex index;
     private final MediaFetcher fetcher;
     private final ForwardVerifier forwardVerifier;
     private final Map<Connection, MediaResponder> responders = new HashMap<>();
     private final Map<Peer, RepetitionBudget> budgets = new HashMap<>();
+
+    /** The uploads whose last known citation is erased, while a lost event may still cite them. */
+    private final Set<MediaId> deferredDeletions = new LinkedHashSet<>();
+
+    private final Alarm deletionAlarm;
+    private BooleanSupplier mayLackCitations = () -> false;
 
     /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
     public MediaService(
@@ -56,6 +69,7 @@ public final class MediaService {
                 files,
                 new MediaRights(node, index, views),
                 new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis, packetRoundTrips));
+        deletionAlarm = new Alarm(node.scheduler(), this::retryDeletions);
         fetcher = new MediaFetcher(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
@@ -73,27 +87,33 @@ public final class MediaService {
      */
     public CompletableFuture<Optional<MediaManifest>> openFile(MediaId id, String userId, long timeoutMillis) {
         return context.files().findManifest(id).thenCompose(manifest -> {
-            if (manifest.isPresent() && userId.equals(context.files().findUploader(id))) {
-                return completedFuture(manifest);
-            }
-            Citation citation = context.rights().findCitation(id, userId);
-            if (citation != null && manifest.isPresent() && index.isVerified(citation)) {
+            String uploader = context.files().findUploader(id);
+            boolean erased = deferredDeletions.contains(id) && !isCited(id);
+            if (manifest.isPresent()
+                    && ((userId.equals(uploader) && !erased) || context.rights().hasRight(id, userId))) {
                 return completedFuture(manifest);
             }
             // No peer can know better than this server whether a local sender could read the file.
-            if (citation == null
-                    || (context.files().findUploader(id) != null
-                            && manifest.isPresent()
-                            && citation.getSenderServer().equals(context.node().getServerName()))) {
+            List<Citation> candidates = context.rights().listCandidates(id, userId).stream()
+                    .filter(citation -> uploader == null
+                            || manifest.isEmpty()
+                            || !citation.getSenderServer().equals(context.node().getServerName()))
+                    .toList();
+            if (candidates.isEmpty()) {
                 throw new RemoteFailureException(
                         RemoteFailureException.Reason.NOT_FOUND, "no event that the user may read cites this file");
             }
             long deadline = context.getNow() + timeoutMillis;
-            return fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, timeoutMillis)
+            return fetchThroughAny(candidates, userId, timeoutMillis)
                     .thenCompose(stored -> stored
                             ? openFile(id, userId, deadline - context.getNow())
                             : completedFuture(Optional.empty()));
         });
+    }
+
+    /** Sets the condition under which no upload is deleted, because events that a data loss removed may yet return. */
+    public void setRecoveryCheck(BooleanSupplier check) {
+        mayLackCitations = check;
     }
 
     /** Returns whether an event that is not erased gives a right to the file. */
@@ -165,12 +185,44 @@ public final class MediaService {
         }
     }
 
+    /** Completes as the first fetch that does not fail, or else as the last. */
+    private CompletableFuture<Boolean> fetchThroughAny(List<Citation> citations, String userId, long timeoutMillis) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        int[] failureCount = {0};
+        for (Citation citation : citations) {
+            var _ = fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, timeoutMillis)
+                    .whenComplete((stored, failure) -> {
+                        if (failure == null) {
+                            result.complete(stored);
+                        } else if (!(failure instanceof RemoteFailureException)
+                                || ++failureCount[0] == citations.size()) {
+                            result.completeExceptionally(failure);
+                        }
+                    });
+        }
+        return result;
+    }
+
     private void deleteAfterSync(MediaId id) {
         context.node().scheduler().runAfterSync(() -> {
+            if (!isCited(id) && context.files().findUploader(id) != null && mayLackCitations.getAsBoolean()) {
+                deferredDeletions.add(id);
+                deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
+                return;
+            }
+            deferredDeletions.remove(id);
             CompletableFuture<?> deletion =
                     isCited(id) ? completedFuture(null) : context.files().deleteFile(id);
             var _ = deletion.thenRun(() -> context.node().store().delete(createDeletionKey(id)));
         });
+    }
+
+    private void retryDeletions() {
+        if (mayLackCitations.getAsBoolean()) {
+            deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
+        } else {
+            List.copyOf(deferredDeletions).forEach(this::deleteAfterSync);
+        }
     }
 
     private static byte[] createDeletionKey(MediaId id) {

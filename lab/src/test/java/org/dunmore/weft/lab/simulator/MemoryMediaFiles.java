@@ -81,6 +81,11 @@ final class MemoryMediaFiles implements MediaFiles {
     public void closePartialFile(MediaId id) {}
 
     @Override
+    public void retainFile(MediaId id, MediaManifest manifest, String userId) {
+        uploaders.putIfAbsent(id, userId);
+    }
+
+    @Override
     public CompletableFuture<?> deleteFile(MediaId id) {
         return completeLater(storedLengths.remove(id));
     }

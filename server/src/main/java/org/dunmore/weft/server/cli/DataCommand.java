@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -77,6 +78,19 @@ abstract class DataCommand implements Callable<Integer> {
         }
     }
 
+    /** Like {@link Path#toRealPath}, but the path, or the target of a link in it, need not exist. */
+    private static Path resolveLinks(Path path) throws IOException {
+        Path absolute = path.toAbsolutePath();
+        if (!Files.notExists(absolute)) {
+            return absolute.toRealPath();
+        }
+        return Files.isSymbolicLink(absolute)
+                ? resolveLinks(absolute.resolveSibling(Files.readSymbolicLink(absolute)))
+                : resolveLinks(requireNonNull(absolute.getParent()))
+                        .resolve(absolute.getFileName())
+                        .normalize();
+    }
+
     /** Returns a new directory beside {@code target}, so that {@code target} itself is never incomplete. */
     private static Path createStagingDirectory(Path target) throws IOException {
         Path absolute = target.toAbsolutePath().normalize();
@@ -105,7 +119,7 @@ abstract class DataCommand implements Callable<Integer> {
         String executeCommand(ServerConfig config) throws IOException {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             TextFiles.requireAbsent(target);
-            if (target.toAbsolutePath().normalize().startsWith(config.dataDirectory())) {
+            if (resolveLinks(target).startsWith(resolveLinks(config.dataDirectory()))) {
                 throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
             }
             Path staging = createStagingDirectory(target);
@@ -145,10 +159,10 @@ abstract class DataCommand implements Callable<Integer> {
                 throw new ConfigException(source + " is not a directory from \"weft backup\"");
             }
             // A symbolic link, such as to a larger disk, must keep leading to the data.
-            Path dataDirectory = Files.exists(config.dataDirectory())
-                    ? config.dataDirectory().toRealPath()
-                    : config.dataDirectory();
+            Path dataDirectory = resolveLinks(config.dataDirectory());
+            requireSettingsOutside(dataDirectory, config);
             FileOwnership.rejectRootUnlessOwner(dataDirectory);
+            Database.requireUnlocked(dataDirectory);
             Path staging = createStagingDirectory(dataDirectory);
             try {
                 DataDirectories.copyFiles(source, staging);
@@ -171,6 +185,27 @@ abstract class DataCommand implements Callable<Integer> {
                 return message + warning + describeMissingUploads(dataDirectory, config);
             } finally {
                 DataDirectories.deleteDirectory(staging);
+            }
+        }
+
+        /** The whole directory is set aside, and a backup holds none of these files. */
+        private void requireSettingsOutside(Path dataDirectory, ServerConfig config) throws IOException {
+            List<Path> files = new ArrayList<>(List.of(
+                    configOption.file,
+                    config.keyFile(),
+                    config.certificateFile(),
+                    config.rootCertificateFile(),
+                    config.admin().tokenFile()));
+            ServerConfig.ClientTls tls = config.client().tls();
+            if (tls != null) {
+                files.addAll(List.of(tls.keyFile(), tls.certificateFile()));
+            }
+            for (Path file : files) {
+                Path parent = resolveLinks(requireNonNull(file.toAbsolutePath().getParent()));
+                if (parent.startsWith(dataDirectory) || resolveLinks(file).startsWith(dataDirectory)) {
+                    throw new ConfigException(file + " is inside data_directory, which a restore replaces; move the"
+                            + " configuration, keys, certificates and admin token out of " + dataDirectory);
+                }
             }
         }
     }

@@ -72,6 +72,9 @@ public record Response(
             return CompletableFuture.completedFuture(null);
         }
 
+        /** Called once after the last {@link #prepareChunk}, if there was any: the body has ended or the connection closed. */
+        default void releaseResources() {}
+
         /** Returns the most memory that this source and one of its chunks take. It is reserved before the head is sent. */
         default int estimateRetainedBytes() {
             return 128 << 10;

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the responses of one {@link HttpConnection}, each message after earlier writes to the store are durable. */
 final class ResponseWriter {
@@ -11,11 +12,13 @@ final class ResponseWriter {
     private final ClientShare share;
     private ResponseEncoder.Format format = new ResponseEncoder.Format(ContentCoding.IDENTITY, true, true, false);
     private int unsentBytes;
+    private Response.@Nullable ChunkSource openChunks;
 
     ResponseWriter(HttpConnection connection, SocketChannel channel, ClientShare share) {
         this.connection = connection;
         this.channel = channel;
         this.share = share;
+        channel.closeFuture().addListener(_ -> releaseChunks());
     }
 
     /** Returns the size of the message that the socket has not taken completely, or 0. */
@@ -67,6 +70,8 @@ final class ResponseWriter {
     }
 
     private void sendChunk(Response.ChunkSource chunks) {
+        // Only an open channel gets here, so its listener has yet to run.
+        openChunks = chunks;
         var _ = chunks.prepareChunk().whenComplete((_, failure) -> {
             if (failure == null && channel.isActive()) {
                 sendPreparedChunk(chunks);
@@ -80,6 +85,9 @@ final class ResponseWriter {
         // One task a chunk: a fast reader must not keep the event loop from other work.
         connection.scheduleTask(() -> {
             byte[] chunk = chunks.readChunk();
+            if (chunk == null) {
+                releaseChunks();
+            }
             if (chunk == null || share.trySetResponseBytes(Math.max(chunk.length, chunks.estimateRetainedBytes()))) {
                 writeWhenDurable(
                         () -> connection.server.encoder.encodeChunk(chunk, format, channel.alloc()),
@@ -88,6 +96,13 @@ final class ResponseWriter {
                 connection.close();
             }
         });
+    }
+
+    private void releaseChunks() {
+        if (openChunks != null) {
+            openChunks.releaseResources();
+            openChunks = null;
+        }
     }
 
     private void writeWhenDurable(Supplier<ByteBuf> encoder, Runnable continuation) {

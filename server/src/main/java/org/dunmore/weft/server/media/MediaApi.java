@@ -14,6 +14,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.media.MediaTooLargeException;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
@@ -31,7 +32,6 @@ public final class MediaApi implements AutoCloseable {
     private static final String FILE_PATH = "/{serverName}/{mediaId}";
     private static final int DEFAULT_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_TIMEOUT_MILLIS = 120_000;
-    private static final long RETRY_AFTER_MILLIS = 5000;
 
     private final ServerContext context;
     private final List<MediaWorker> workers;
@@ -54,14 +54,11 @@ public final class MediaApi implements AutoCloseable {
         UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
         store = new MediaStore(directory, context.config().media(), ledger, fileWorker);
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
+        service.setRecoveryCheck(this::mayLackCitations);
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         thumbnails = new Thumbnails(store, thumbnailWorker);
-        UploadExpiry expiry = new UploadExpiry(
-                context.eventLoop(),
-                ledger,
-                store,
-                this::isCited,
-                () -> context.gateway().getRecovery().getStatus().recovering());
+        UploadExpiry expiry =
+                new UploadExpiry(context.eventLoop(), ledger, store, this::isCited, this::mayLackCitations);
         expiry.adoptUnlistedUploads(directory);
         expiry.scheduleSweep();
     }
@@ -102,6 +99,11 @@ public final class MediaApi implements AutoCloseable {
         workers.forEach(MediaWorker::close);
     }
 
+    private boolean mayLackCitations() {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        return recovery.getStatus().recovering() || recovery.mayLackEvents(null);
+    }
+
     /** Without a known uploader, no citation is verified until a peer supplies the manifest. */
     private boolean isCited(UploadLedger.Entry entry) {
         return entry.userId().equals(UploadLedger.UNKNOWN_UPLOADER)
@@ -137,11 +139,7 @@ public final class MediaApi implements AutoCloseable {
                         failure.getCause() instanceof MediaTooLargeException cause
                                 ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))
                                 : failure))
-                .thenApply(manifest -> manifest.orElseThrow(() -> new MatrixException(
-                        504,
-                        "M_NOT_YET_UPLOADED",
-                        "the file has not reached this server yet; it will come when a server that has it is reachable",
-                        RETRY_AFTER_MILLIS)));
+                .thenApply(manifest -> manifest.orElseThrow(MediaStore::createPendingError));
     }
 
     private static MediaId parseMediaId(Request request) {

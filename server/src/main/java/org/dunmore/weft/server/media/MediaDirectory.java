@@ -74,7 +74,7 @@ public record MediaDirectory(Path dataDirectory) {
         List<Path> paths = listUploads();
         for (Path path : paths) {
             try {
-                verifyUpload(path);
+                verifyFile(path);
             } catch (MalformedDataException e) {
                 throw new ConfigException(
                         "the upload " + dataDirectory.relativize(path) + " is damaged: " + e.getMessage()
@@ -125,14 +125,15 @@ public record MediaDirectory(Path dataDirectory) {
 
     private static boolean isIntact(Path path) {
         try {
-            verifyUpload(path);
+            verifyFile(path);
             return true;
         } catch (IOException | MalformedDataException _) {
             return false;
         }
     }
 
-    private static void verifyUpload(Path path) throws IOException {
+    /** Throws {@link MalformedDataException} unless the file matches the media ID that is its name. */
+    static void verifyFile(Path path) throws IOException {
         try (MediaFile file = MediaFile.openForReading(path)) {
             MediaManifest manifest = file.readManifest(new MediaId(String.valueOf(path.getFileName())));
             requireRule(file.findValidLength(manifest) == manifest.length(), "a block does not match its hash");

@@ -55,7 +55,7 @@ final class MediaResponses {
         Response response = addSafetyHeaders(
                         Response.fromChunks(
                                 sanitizeContentType(manifest.contentType()),
-                                new FileChunks(store, id, (int) startOffset, (int) endOffset)),
+                                new FileChunks(store, id, manifest, (int) startOffset, (int) endOffset)),
                         requireNonNullElse(request.findPathParameter("fileName"), manifest.fileName()))
                 .withHeader("accept-ranges", "bytes")
                 .withHeader("content-length", Long.toString(endOffset - startOffset));
@@ -102,11 +102,13 @@ final class MediaResponses {
     private static final class FileChunks implements Response.ChunkSource {
         private final MediaStore store;
         private final MediaId id;
+        private final MediaManifest manifest;
         private final int endOffset;
         private int offset;
         private byte @Nullable [] chunk;
 
-        FileChunks(MediaStore store, MediaId id, int offset, int endOffset) {
+        FileChunks(MediaStore store, MediaId id, MediaManifest manifest, int offset, int endOffset) {
+            this.manifest = manifest;
             this.store = store;
             this.id = id;
             this.offset = offset;
@@ -117,7 +119,7 @@ final class MediaResponses {
         public CompletableFuture<Void> prepareChunk() {
             return offset == endOffset
                     ? completedFuture(null)
-                    : store.readRange(id, offset, Math.min(CHUNK_BYTES, endOffset - offset))
+                    : store.readChunk(this, id, manifest, offset, Math.min(CHUNK_BYTES, endOffset - offset))
                             .thenAccept(bytes -> {
                                 chunk = bytes;
                                 offset += bytes.length;
@@ -129,6 +131,11 @@ final class MediaResponses {
             byte[] result = chunk;
             chunk = null;
             return result;
+        }
+
+        @Override
+        public void releaseResources() {
+            store.closeDownload(this);
         }
     }
 }

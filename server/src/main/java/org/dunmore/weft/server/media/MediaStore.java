@@ -3,11 +3,14 @@ package org.dunmore.weft.server.media;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -28,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class MediaStore implements MediaFiles {
     private static final Logger LOG = LoggerFactory.getLogger(MediaStore.class);
     private static final String PARTIAL_SUFFIX = ".partial";
+    private static final long RETRY_AFTER_MILLIS = 5000;
 
     private final MediaDirectory directory;
     private final MediaConfig config;
@@ -36,6 +40,9 @@ final class MediaStore implements MediaFiles {
 
     /** Belongs to the worker's thread. */
     private @Nullable MediaCache loadedCache;
+
+    /** By the response that reads it. Belongs to the worker's thread. */
+    private final Map<Object, MediaDownload> downloads = new HashMap<>();
 
     MediaStore(MediaDirectory directory, MediaConfig config, UploadLedger ledger, MediaWorker worker) {
         this.directory = directory;
@@ -49,6 +56,18 @@ final class MediaStore implements MediaFiles {
                 507,
                 "ORG.DUNMORE.WEFT_DISK_FULL",
                 "the server has no disk space for this file; retry after the operator frees space");
+    }
+
+    static MatrixException createPendingError() {
+        return new MatrixException(
+                504,
+                "M_NOT_YET_UPLOADED",
+                "the file has not reached this server yet; it will come when a server that has it is reachable",
+                RETRY_AFTER_MILLIS);
+    }
+
+    private static MatrixException createDeletedError() {
+        return MatrixException.createNotFoundError("the file was deleted during the request");
     }
 
     @Override
@@ -78,7 +97,7 @@ final class MediaStore implements MediaFiles {
         });
     }
 
-    /** Verifies each block when its first byte is read. */
+    /** Verifies each block when its first byte is read. The peer verifies all of them. */
     @Override
     public CompletableFuture<byte[]> readRange(MediaId id, int offset, int length) {
         return worker.submitTask(() -> {
@@ -143,6 +162,11 @@ final class MediaStore implements MediaFiles {
     public CompletableFuture<?> deleteFile(MediaId id) {
         ledger.removeEntry(id);
         return worker.submitAction(() -> {
+            for (MediaDownload download : downloads.values()) {
+                if (download.id.equals(id)) {
+                    download.close();
+                }
+            }
             for (Path parent : List.of(directory.getUploads(), directory.getDamaged())) {
                 if (Files.deleteIfExists(parent.resolve(id.text()))) {
                     DurableFiles.syncPath(parent);
@@ -158,8 +182,63 @@ final class MediaStore implements MediaFiles {
         });
     }
 
+    /** If a quota has no room for the file, it stays in the cache. */
+    @Override
+    public void retainFile(MediaId id, MediaManifest manifest, String userId) {
+        long chargedBytes = MediaDirectory.getChargedBytes(manifest.length());
+        if (ledger.findEntry(id) != null || !ledger.hasQuota(userId, chargedBytes)) {
+            return;
+        }
+        ledger.addEntry(new UploadLedger.Entry(id, userId, chargedBytes, 0, 0));
+        // If the cache has just evicted the file, this is a missing upload, which the next request fetches.
+        var _ = worker.submitAction(() -> {
+            Path cached = getCache().accessEntry(id.text());
+            if (Files.exists(cached)) {
+                DataDirectories.createPrivateDirectory(directory.getUploads());
+                Files.move(cached, directory.getUploads().resolve(id.text()), StandardCopyOption.ATOMIC_MOVE);
+                DurableFiles.syncPath(directory.getUploads());
+                getCache().deleteEntry(id.text());
+            }
+        });
+    }
+
+    /** Reads verified bytes for {@code response}, whose offsets must ascend and which must call {@link #closeDownload}. */
+    CompletableFuture<byte[]> readChunk(Object response, MediaId id, MediaManifest manifest, int offset, int length) {
+        return worker.submitTask(() -> {
+            MediaDownload download = downloads.get(response);
+            if (download == null) {
+                download = new MediaDownload(id, manifest, requirePath(id));
+                downloads.put(response, download);
+            }
+            try {
+                return download.readBytes(offset, length);
+            } catch (ClosedChannelException _) {
+                throw createDeletedError();
+            } catch (MalformedDataException e) {
+                discardDamagedFile(id, requirePath(id));
+                throw e;
+            }
+        });
+    }
+
+    void closeDownload(Object response) {
+        var _ = worker.submitAction(() -> {
+            try (var _ = downloads.remove(response)) {}
+        });
+    }
+
+    /** Completes with the path of the file once all its blocks are verified. */
     CompletableFuture<Path> locateFile(MediaId id) {
-        return worker.submitTask(() -> requirePath(id));
+        return worker.submitTask(() -> {
+            Path path = requirePath(id);
+            try {
+                MediaDirectory.verifyFile(path);
+                return path;
+            } catch (MalformedDataException _) {
+                discardDamagedFile(id, path);
+                throw createPendingError();
+            }
+        });
     }
 
     CompletableFuture<Optional<byte[]>> findThumbnail(MediaId id, ThumbnailSize size) {
@@ -208,7 +287,7 @@ final class MediaStore implements MediaFiles {
     private Path requirePath(MediaId id) throws IOException {
         Path path = findPath(id);
         if (path == null) {
-            throw MatrixException.createNotFoundError("the file was deleted during the request");
+            throw createDeletedError();
         }
         return path;
     }

@@ -53,6 +53,11 @@ final class UploadLedger {
         releaseBytes(userId, -byteCount);
     }
 
+    boolean hasQuota(String userId, long byteCount) {
+        return fitsQuota(userId, byteCount, config.userQuotaBytes())
+                && fitsQuota(SERVER_ACCOUNT, byteCount, config.uploadQuotaBytes());
+    }
+
     void releaseBytes(String userId, long byteCount) {
         for (String account : List.of(userId, SERVER_ACCOUNT)) {
             reservedBytesByAccount.merge(account, -byteCount, Long::sum);
@@ -114,12 +119,16 @@ final class UploadLedger {
     }
 
     private void requireQuota(String account, long byteCount, long quotaBytes, String problem) {
-        if (getUsage(account) + reservedBytesByAccount.getOrDefault(account, 0L) + byteCount > quotaBytes) {
+        if (!fitsQuota(account, byteCount, quotaBytes)) {
             throw new MatrixException(
                     403,
                     "ORG.DUNMORE.WEFT_QUOTA_EXCEEDED",
                     problem + " = " + (quotaBytes >> 20) + "; redacting a message frees its file");
         }
+    }
+
+    private boolean fitsQuota(String account, long byteCount, long quotaBytes) {
+        return getUsage(account) + reservedBytesByAccount.getOrDefault(account, 0L) + byteCount <= quotaBytes;
     }
 
     private long getUsage(String account) {

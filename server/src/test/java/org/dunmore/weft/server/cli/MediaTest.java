@@ -9,6 +9,7 @@ import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -135,7 +136,7 @@ class MediaTest extends FederationFixture {
             federation.startServer("north");
             federation.startServer("south");
         }
-        waitUntil(() -> listFiles("south").stream().anyMatch(file -> uri.endsWith("/" + file.getFileName())));
+        waitUntil(() -> Files.exists(getUploadPath("south", uri)));
 
         redactEvent(eventId);
         waitUntil(() -> listFiles("north").isEmpty());
@@ -144,7 +145,84 @@ class MediaTest extends FederationFixture {
         bob.sendRequest("PUT", "/rooms/" + bobRoomId + "/redact/" + forwardId + "/1", Map.of());
         runOn("south", "erase");
         assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
-        assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void fileComesThroughAnyRoomThatCitesIt() throws Exception {
+        JsonClient bob = addSouth();
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        federation.addServer("west");
+        JsonClient carol = federation.registerUser("west", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        carol.post("/rooms/" + roomId + "/leave", Map.of());
+        String otherRoomId = TrainingRun.createRoom(bob, "other");
+        waitUntil(
+                () -> bob.get("/rooms/" + roomId + "/messages?dir=b").toString().contains(uri));
+        citeFile(bob, otherRoomId, uri);
+        TrainingRun.joinRoom(carol, otherRoomId, "south");
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void restoredServerKeepsAnUploadUntilItsOtherRoomsAreBack() throws Exception {
+        addSouth();
+        federation.addServer("west");
+        JsonClient carol = federation.registerUser("west", "carol");
+        String uri = uploadFile(alice, CONTENT);
+        String erasedUri = uploadFile(alice, CONTENT);
+        List<String> eventIds = List.of(citeFile(alice, roomId, uri), citeFile(alice, roomId, erasedUri));
+        runOn("north", "backup", directory.resolve("backup"));
+        String otherRoomId = TrainingRun.createRoom(alice, "other");
+        citeFile(alice, otherRoomId, uri);
+        TrainingRun.joinRoom(carol, otherRoomId, "north");
+        eventIds.forEach(this::redactEvent);
+        waitUntil(() -> listFiles("north").size() == 1);
+        awaitEqualRooms();
+        federation.stopServer("north");
+        federation.stopServer("west");
+
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+        awaitEqualRooms();
+        runOn("north", "erase");
+        federation.startServer("west");
+        waitUntil(() -> !Files.exists(getUploadPath("north", erasedUri)));
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void rangeAndThumbnailOfADamagedBlockAreNotServed() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        damageFile(getUploadPath("north", uri), 400_000);
+        assertThatThrownBy(() -> sendRequest(createDownload(alice, uri).header("Range", "bytes=300000-500000")))
+                .isInstanceOf(IOException.class);
+        String imageUri = uploadFile(alice, CONTENT);
+        damageFile(getUploadPath("north", imageUri), 400_000);
+        String path = imageUri.replace("mxc:/", "/_matrix/client/v1/media/thumbnail") + "?width=32&height=32";
+        assertThat(sendRequest(createRequest(alice, path)).statusCode()).isEqualTo(504);
+        assertThat(listFiles("north")).isEmpty();
+    }
+
+    @Test
+    void downloadOutlastsTheEvictionOfItsFile() throws Exception {
+        JsonClient bob = addSouth();
+        restartWithSettings("south", "cache_mib = 32");
+        byte[] content = createContent(20 << 20);
+        List<String> uris = List.of(uploadFile(alice, content), uploadFile(alice, content));
+        uris.forEach(uri -> citeFile(alice, roomId, uri));
+        awaitEqualRooms();
+        try (InputStream body = HTTP.send(
+                        createDownload(bob, uris.getFirst() + "?timeout_ms=120000")
+                                .build(),
+                        HttpResponse.BodyHandlers.ofInputStream())
+                .body()) {
+            body.skipNBytes(1);
+            assertThat(downloadFile(bob, uris.getLast() + "?timeout_ms=120000").statusCode())
+                    .isEqualTo(200);
+            assertThat(listFiles("south")).hasSize(1);
+            assertThat(body.readAllBytes().length).isEqualTo(content.length - 1);
+        }
     }
 
     @Test
@@ -326,6 +404,10 @@ class MediaTest extends FederationFixture {
         return ServerConfig.load(federation.getConfigFile(serverName))
                 .dataDirectory()
                 .resolve("media");
+    }
+
+    private Path getUploadPath(String serverName, String uri) {
+        return getMediaDirectory(serverName).resolve("uploads").resolve(uri.substring(uri.lastIndexOf('/') + 1));
     }
 
     private List<Path> listFiles(String serverName) {

@@ -147,6 +147,27 @@ class RestoreAccessTest extends FederationFixture {
         }
     }
 
+    @Test
+    void refusesToSetTheKeyAside() throws IOException {
+        createBackup("first");
+        federation.editConfig("north", "data_directory = \"data\"", "data_directory = \".\"");
+        assertThatThrownBy(() -> restoreBackup("first")).hasMessageContaining("is inside data_directory");
+        assertThat(directory.resolve("north/server.key")).exists();
+    }
+
+    @Test
+    void followsALinkWhoseTargetIsMissing() throws IOException {
+        createBackup("first");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(getDataDirectory());
+        Path target = directory.resolve("second-disk");
+        Files.createSymbolicLink(getDataDirectory(), target);
+        runOn("north", "restore", directory.resolve("first"));
+        federation.startServer("north");
+        assertThatThrownBy(() -> runOn("north", "backup", target.resolve("backup")))
+                .hasMessageContaining("inside data_directory");
+    }
+
     private Path getDataDirectory() {
         return directory.resolve("north/data");
     }
