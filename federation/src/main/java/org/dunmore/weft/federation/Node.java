@@ -50,6 +50,7 @@ import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.reconcile.UnprovenErasures;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -216,6 +217,16 @@ public final class Node implements Protocol, RoomGateway {
                                 link.getState().getBudget().getSuspendedUntil() - scheduler.getNow(),
                                 link.getState().getBudget().getEvidence())))
                 .toList();
+    }
+
+    /** Returns the events that this server cannot fetch from a peer until {@link #acceptErasureCode}. */
+    public List<UnprovenErasures.Refusal> listUnprovenErasures() {
+        return replicator.getUnprovenErasures().listRefusals();
+    }
+
+    /** Stores an operator's code, and resumes the fetches that needed it. Throws {@link MalformedDataException} for a wrong form. */
+    public void acceptErasureCode(String code) {
+        replicator.resumeAfterErasureCode(context.rooms().getErasureCodes().acceptCode(code));
     }
 
     /** Returns false once this server has learned that its own key is revoked or replaced, so that peers refuse it. */
@@ -456,7 +467,11 @@ public final class Node implements Protocol, RoomGateway {
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
+                case Message.InviteRedaction redaction -> inviteInbox.handleRedaction(connection, redaction.invite());
                 case Message.ErasureRequest request -> requireNonNull(eraser).handleRequest(connection, request);
+                case Message.ProofListRequest request -> {
+                    return requireNonNull(eraser).handleListRequest(connection, request);
+                }
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {
                     offers.answerOffer(connection, offer);

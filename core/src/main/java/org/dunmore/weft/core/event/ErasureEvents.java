@@ -17,19 +17,34 @@ public final class ErasureEvents {
     /** The content property that holds the encoded proofs, in base64. */
     private static final String PROOFS = "proofs";
 
+    public record ProofEntry(EventId targetId, ErasureProof proof) {}
+
     private ErasureEvents() {}
 
     public static EventBody createBody(Map<EventId, ErasureProof> proofsByTarget) {
-        ByteWriter content = new ByteWriter().writeList(proofsByTarget.entrySet(), (entry, writer) -> {
-            entry.getKey().write(writer);
-            entry.getValue().write(writer);
-        });
+        ByteWriter content = writeProofList(
+                proofsByTarget.entrySet().stream()
+                        .map(entry -> new ProofEntry(entry.getKey(), entry.getValue()))
+                        .toList(),
+                new ByteWriter());
         return new EventBody(
                 "", EventTypes.ERASURE, null, Json.MAPPER.writeValueAsBytes(Map.of(PROOFS, content.toByteArray())));
     }
 
+    public static ByteWriter writeProofList(List<ProofEntry> proofs, ByteWriter out) {
+        return out.writeList(proofs, (entry, writer) -> {
+            entry.targetId.write(writer);
+            entry.proof.write(writer);
+        });
+    }
+
+    public static List<ProofEntry> readProofList(ByteReader in) {
+        return in.readList(
+                MAX_PROOFS, "proof count", reader -> new ProofEntry(EventId.read(reader), ErasureProof.read(reader)));
+    }
+
     /** Returns the unverified proofs with their targets. Malformed content has none. */
-    public static List<Map.Entry<EventId, ErasureProof>> readProofs(EventBody body) {
+    public static List<ProofEntry> readProofs(EventBody body) {
         ObjectNode object = Json.parseObject(body.content());
         String text = object == null ? "" : object.path(PROOFS).stringValue("");
         try {
@@ -38,8 +53,7 @@ public final class ErasureEvents {
                 return List.of();
             }
             ByteReader content = new ByteReader(bytes);
-            List<Map.Entry<EventId, ErasureProof>> proofs = content.readList(
-                    MAX_PROOFS, "proof count", reader -> Map.entry(EventId.read(reader), ErasureProof.read(reader)));
+            List<ProofEntry> proofs = readProofList(content);
             content.requireEnd();
             return proofs;
         } catch (MalformedDataException | IllegalArgumentException e) {

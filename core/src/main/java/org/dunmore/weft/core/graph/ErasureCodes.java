@@ -36,13 +36,15 @@ public final class ErasureCodes {
                 : id + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(Sha256.hash(remnant));
     }
 
-    /** Throws {@link MalformedDataException} unless {@code code} has the form of a code. */
-    public void acceptCode(String code) {
+    /** Returns the event of {@code code}. Throws {@link MalformedDataException} unless it has the form of a code. */
+    public EventId acceptCode(String code) {
         if (!CODE.matcher(code).matches()) {
             throw new MalformedDataException(
                     "an erasure code is an event ID, optionally followed by a dot and 43 characters");
         }
+        EventId eventId = EventId.parse(code.split("\\.", 2)[0]);
         store.put(createKey(code), new byte[0]);
+        return eventId;
     }
 
     boolean isAccepted(String code) {

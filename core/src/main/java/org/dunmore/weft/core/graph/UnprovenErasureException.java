@@ -7,8 +7,15 @@ import org.dunmore.weft.core.event.EventId;
 public final class UnprovenErasureException extends MalformedDataException {
     private static final long serialVersionUID = 1L;
 
+    private final transient EventId eventId;
+
     UnprovenErasureException(EventId eventId) {
         super("event " + eventId + " is erased without its origin's proof; "
                 + "if the sender's operator erased it, pass their code to \"weft erase --accept\"");
+        this.eventId = eventId;
+    }
+
+    public EventId getEventId() {
+        return eventId;
     }
 }

@@ -36,11 +36,12 @@ public final class Contents {
     /** For callers without a {@link RoomView}. Returns the body, redacted if a valid redaction names it, also a suppressed one. */
     public static EventBody redactIfTargeted(KeyValueStore store, Room room, int position) {
         StoredEvent event = room.getEvent(position);
-        EventBody body = event.getBody();
-        return Redactions.hasValidRedaction(store, room, event)
-                ? new EventBody(
-                        body.sender(), body.type(), body.stateKey(), Json.MAPPER.writeValueAsBytes(redactContent(body)))
-                : body;
+        return Redactions.hasValidRedaction(store, room, event) ? redactBody(event.getBody()) : event.getBody();
+    }
+
+    public static EventBody redactBody(EventBody body) {
+        return new EventBody(
+                body.sender(), body.type(), body.stateKey(), Json.MAPPER.writeValueAsBytes(redactContent(body)));
     }
 
     /** Returns the event that {@code body} redacts, or null if it is not a well-formed redaction. */

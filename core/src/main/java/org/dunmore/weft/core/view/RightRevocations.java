@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class RightRevocations {
     private record Key(String type, String stateKey) {}
 
+    private record DemotionQuery(StateEvent levelsEvent, String userId, boolean isRedaction) {}
+
+    /** About 1 MiB. Old power levels are read from the store, and many redactions ask about the same ones. */
+    private static final int MAX_CACHED_QUERIES = 16_384;
+
     private static final Key POWER_LEVELS_KEY = new Key(EventTypes.POWER_LEVELS, "");
 
     private final Room room;
@@ -35,6 +40,7 @@ public final class RightRevocations {
     /** The removals, seals and power levels events, by key and branch index, in causal order. */
     private final Map<Key, Int2ObjectMap<List<StateEvent>>> candidates = new HashMap<>();
 
+    private final Map<DemotionQuery, Boolean> demotionResults = new HashMap<>();
     private int indexedCount;
 
     RightRevocations(Room room, Ancestry ancestry) {
@@ -63,7 +69,7 @@ public final class RightRevocations {
                 || hasConcurrentCandidate(
                         POWER_LEVELS_KEY,
                         event,
-                        levels -> isDemotion(levels, sender, isRedaction) && filter.test(levels));
+                        levels -> isDemotion(new DemotionQuery(levels, sender, isRedaction)) && filter.test(levels));
     }
 
     /**
@@ -115,7 +121,15 @@ public final class RightRevocations {
         return current != null && current.hasInLineage(event);
     }
 
-    private boolean isDemotion(StateEvent levelsEvent, String userId, boolean isRedaction) {
+    private boolean isDemotion(DemotionQuery query) {
+        if (demotionResults.size() == MAX_CACHED_QUERIES) {
+            demotionResults.clear();
+        }
+        return demotionResults.computeIfAbsent(
+                query, _ -> compareLevels(query.levelsEvent, query.userId, query.isRedaction));
+    }
+
+    private boolean compareLevels(StateEvent levelsEvent, String userId, boolean isRedaction) {
         PowerLevels before = room.getStateGraph().getPowerLevels(levelsEvent.getReplacedEvent());
         PowerLevels after = room.getStateGraph().getPowerLevels(levelsEvent);
         return isRedaction

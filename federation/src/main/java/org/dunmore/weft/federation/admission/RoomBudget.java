@@ -42,6 +42,14 @@ public final class RoomBudget {
         suspendPeer(faults.getEndMillis(), cause);
     }
 
+    /** Ends the suspension and resets its backoff, if its latest cause is {@code cause}. */
+    public void liftSuspension(String cause) {
+        if (evidence.equals(cause)) {
+            suspendedUntil = Scheduler.DISTANT_PAST;
+            faults.reset();
+        }
+    }
+
     /** Counts a pack of events that this server held before it subscribed, and returns whether those exceed the limit. */
     public boolean recordReplay(long byteCount, long now) {
         replayedBytes.spendTokens(now, (double) byteCount);

@@ -220,7 +220,7 @@ public final class BundleImport {
     private void applyMessage(String writer, Message message) {
         switch (message) {
             case DirectoryRecords records -> bundles.directory.handleRecords(records);
-            case Invite _, InviteUpdate _ -> {
+            case Invite _, InviteUpdate _, Message.InviteRedaction _ -> {
                 InviteStatus status = bundles.receipts.applyOnce(writer, message);
                 if (status == InviteStatus.INBOX_FULL) {
                     refusedInviteCount++;

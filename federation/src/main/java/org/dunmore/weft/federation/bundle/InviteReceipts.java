@@ -10,6 +10,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.InviteRedaction;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.Message.InviteUpdate;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -35,7 +36,7 @@ final class InviteReceipts {
         this.inbox = inbox;
     }
 
-    /** Applies an {@link Invite} or {@link InviteUpdate}, and returns the result, or null if it was applied before. */
+    /** Applies an {@link Invite}, {@link InviteUpdate} or {@link InviteRedaction}, and returns the result, or null if it was applied before. */
     @Nullable
     InviteStatus applyOnce(String serverName, Message message) {
         byte[] key = createPrefix(OWN_ANSWER, serverName)
@@ -44,9 +45,12 @@ final class InviteReceipts {
         if (store.get(key) != null) {
             return null;
         }
-        InviteStatus status = message instanceof InviteUpdate update
-                ? inbox.applyUpdate(serverName, update.invite())
-                : inbox.applyInvite(serverName, (Invite) message);
+        // Bundles arrive in any order, so none may bring back a text that a later one has removed.
+        InviteStatus status = switch (message) {
+            case InviteRedaction redaction -> inbox.applyRedaction(redaction.invite());
+            case InviteUpdate update -> inbox.applyUpdate(serverName, inbox.restrictToStoredCopy(update.invite()));
+            default -> inbox.applyInvite(serverName, inbox.restrictToStoredCopy((Invite) message));
+        };
         if (STATUSES.contains(status)) {
             store.put(key, new byte[] {(byte) STATUSES.indexOf(status)});
         }

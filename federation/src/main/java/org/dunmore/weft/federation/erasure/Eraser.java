@@ -25,6 +25,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
+import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms the redactions of this server's events, and erases what any origin has confirmed (docs/erasure.md). */
@@ -46,6 +47,7 @@ public final class Eraser {
     private final ProofPublisher republisher;
     private final ProofRequests requests;
     private final ProofSigner signer;
+    private final ProofRecovery proofRecovery;
 
     /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
     private final Set<EventId> requestedIds = new HashSet<>();
@@ -83,6 +85,8 @@ public final class Eraser {
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
+        proofRecovery = new ProofRecovery(context, gateway.getRecovery(), outbox, topLevelServers, republisher);
+        proofRecovery.startRecovery();
         queueEarlierRedactions();
     }
 
@@ -104,6 +108,11 @@ public final class Eraser {
     public ErasureReceipt answerRequest(
             String requesterName, ErasureRequest request, Predicate<Room> holdsPowerEvents) {
         return signer.answerRequest(requesterName, request, holdsPowerEvents);
+    }
+
+    /** Answers {@code request}, and returns the cost. */
+    public long handleListRequest(Connection connection, ProofListRequest request) {
+        return proofRecovery.handleRequest(connection, request);
     }
 
     /** Returns the requests that {@code originName} has not answered. After a start, all are known once {@link #isIdle}. */

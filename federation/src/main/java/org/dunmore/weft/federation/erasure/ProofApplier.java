@@ -64,7 +64,7 @@ final class ProofApplier {
         for (byte[] key : keys) {
             int position = Table.getKeyPart(key, 2);
             ErasureEvents.readProofs(room.getEvent(position).getBody())
-                    .forEach(entry -> applyProof(room, position, entry.getKey(), entry.getValue()));
+                    .forEach(entry -> applyProof(room, position, entry.targetId(), entry.proof()));
             context.store().delete(key);
         }
         return !keys.isEmpty();

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.gateway;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** A message about one event, which the {@link Outbox} repeats to one server until an answer completes it. */
 public abstract class Delivery {
@@ -43,11 +44,22 @@ public abstract class Delivery {
     final Kind kind;
     final String serverName;
     protected final EventId eventId;
+    private @Nullable Connection lastCheckedConnection;
 
     protected Delivery(Kind kind, String serverName, EventId eventId) {
         this.kind = kind;
         this.serverName = serverName;
         this.eventId = eventId;
+    }
+
+    /**
+     * Returns whether the peer lacks {@code feature}. The first call for a connection returns false, because the peer's
+     * features may not have arrived, and it ignores a message that it does not know.
+     */
+    protected final boolean isUnsupported(Connection connection, String feature) {
+        boolean repeated = connection.equals(lastCheckedConnection);
+        lastCheckedConnection = connection;
+        return repeated && !connection.hasFeature(feature);
     }
 
     protected abstract void sendMessage(Connection connection);

@@ -136,6 +136,27 @@ public final class InviteInbox {
         return status == InviteStatus.INBOX_FULL ? InviteStatus.DROPPED : status;
     }
 
+    public void handleRedaction(Connection connection, Invite version) {
+        sendReceipt(connection, version, applyRedaction(version));
+    }
+
+    /** Redacts what {@code version} lacks of the stored invite. Any server may do that, as it may withdraw the invite. */
+    public InviteStatus applyRedaction(Invite version) {
+        findStoredCopy(version).ifPresent(stored -> {
+            String userId = getInvitee(stored);
+            removeStoredInvite(userId, stored.roomId());
+            storeInvite(StrippedState.redactDifferences(stored, version));
+        });
+        return InviteStatus.STORED;
+    }
+
+    /** Returns {@code invite} without the text that its stored copy lacks, for a message that may be older than that copy. */
+    public Invite restrictToStoredCopy(Invite invite) {
+        return findStoredCopy(invite)
+                .map(stored -> StrippedState.redactDifferences(invite, stored))
+                .orElse(invite);
+    }
+
     /** Returns true for an invite and false for a withdrawal. Throws {@link MalformedDataException} for anything else. */
     private boolean isValidInvite(String peerName, Invite invite) {
         EventBody member = invite.strippedState().isEmpty()
@@ -170,12 +191,17 @@ public final class InviteInbox {
             return InviteStatus.INBOX_FULL;
         }
         removeStoredInvite(userId, invite.roomId());
+        storeInvite(invite);
+        return success;
+    }
+
+    private void storeInvite(Invite invite) {
+        String userId = getInvitee(invite);
         byte[] value = MessageCodec.encode(invite);
-        bytesByPeer.merge(peerName, value.length, Integer::sum);
+        bytesByPeer.merge(getInvitingServer(invite), value.length, Integer::sum);
         context.store().put(createKey(userId, invite.roomId()), value);
         invitedUserIds.add(userId);
         listeners.forEach(listener -> listener.accept(userId));
-        return success;
     }
 
     /** Any server may withdraw an invite, because only one that could read the room knows the invite's event ID. */
@@ -200,9 +226,14 @@ public final class InviteInbox {
     }
 
     private boolean isStored(Invite invite) {
-        return findStoredInvite(getInvitee(invite), invite.roomId())
-                .map(Invite::eventId)
-                .equals(Optional.of(invite.eventId()));
+        return findStoredCopy(invite).isPresent();
+    }
+
+    private Optional<Invite> findStoredCopy(Invite invite) {
+        return invite.strippedState().isEmpty()
+                ? Optional.empty()
+                : findStoredInvite(getInvitee(invite), invite.roomId())
+                        .filter(stored -> stored.eventId().equals(invite.eventId()));
     }
 
     /** Returns whether this server's copy of the room holds {@code invite}, and is current or has replaced the invite. */

@@ -233,12 +233,22 @@ public final class JoinFetcher {
             } else if (isLastServer()) {
                 finishJoin(null);
             } else if (anyUnreachable || !referredPeers.isEmpty()) {
-                finishJoin(new RemoteFailureException(
-                        RemoteFailureException.Reason.UNREACHABLE, "no server of room " + roomId + " is reachable"));
+                finishJoin(
+                        new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, describeUnreachable()));
             } else {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.NOT_FOUND, "no server knows room " + roomId));
             }
+        }
+
+        private String describeUnreachable() {
+            return replicator.getUnprovenErasures().listRefusals().stream()
+                    .filter(refusal -> refusal.roomId().equals(roomId) && refusal.millis() >= requestMillis)
+                    .findFirst()
+                    .map(refusal -> "the operator of " + refusal.peer().getName() + " has erased event "
+                            + refusal.eventId() + " of room " + roomId
+                            + "; this server's operator must pass its code to \"weft erase --accept\"")
+                    .orElse("no server of room " + roomId + " is reachable");
         }
 
         private boolean mayRetry() {

@@ -40,6 +40,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteReceipt;
+import org.dunmore.weft.federation.wire.Message.InviteRedaction;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.Message.InviteUpdate;
 import org.jspecify.annotations.Nullable;
@@ -78,21 +79,21 @@ public final class MemberEventDelivery {
         this.context = context;
         this.directory = directory;
         this.outbox = outbox;
-        Map<List<Integer>, Progress> stored = new LinkedHashMap<>();
+        Map<List<Integer>, byte[]> stored = new LinkedHashMap<>();
         context.store().scanPrefix(Table.OUTBOX.createKey(), (key, value) -> {
             ByteReader reader = new ByteReader(key, 1, key.length);
-            stored.put(
-                    List.of(reader.readInt(), reader.readInt()),
-                    value.length == 0 ? Progress.PENDING : Progress.values()[value[0]]);
+            stored.put(List.of(reader.readInt(), reader.readInt()), value);
             return true;
         });
-        stored.forEach((key, progress) -> {
+        stored.forEach((key, value) -> {
             Room room = requireNonNull(context.rooms().findRoom(key.getFirst()));
-            getEntries(room).addEntry(key.getLast()).progress = progress;
+            Entry entry = getEntries(room).addEntry(key.getLast());
+            entry.progress = value.length == 0 ? Progress.PENDING : Progress.values()[value[0]];
+            entry.needsUpdate = value.length > 1;
         });
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
         context.rooms().addAppendListener(this::handleAppended);
-        context.rooms().addErasureListener((room, _, formerBody) -> handleErased(room, formerBody));
+        context.rooms().addErasureListener(this::handleErased);
     }
 
     private void handleAppended(Room room) {
@@ -103,18 +104,51 @@ public final class MemberEventDelivery {
     }
 
     /** Replaces the copies of {@code formerBody}, whose content was erased, that invites have carried to other servers. */
-    private void handleErased(Room room, EventBody formerBody) {
+    private void handleErased(Room room, int position, EventBody formerBody) {
+        if (!formerBody.isState()) {
+            return;
+        }
+        if (redactsOtherInvites(room, room.getEvent(position))) {
+            addOtherInvites(room, formerBody);
+        }
         RoomEntries entries = entriesByRoom.get(room.getId());
-        if (entries == null || !formerBody.isState()) {
+        if (entries == null) {
             return;
         }
         for (Entry entry : entries.entriesByPosition.values()) {
             if (entry.invite && StrippedState.mayInclude(formerBody, entry.senderId, entry.userId)) {
-                entry.storeProgress(entry.progress == Progress.PENDING ? Progress.PENDING : Progress.OUTDATED);
+                entry.needsUpdate = entry.isOwn() && entry.progress == Progress.PENDING;
+                entry.storeProgress(entry.needsUpdate ? Progress.PENDING : Progress.OUTDATED);
                 entry.cancelDelivery();
                 entries.scheduleExamination(entry);
             }
         }
+    }
+
+    /** An inviter's server may have left or be dead, so one member acts for it: the origin of {@code erased}, or the first. */
+    private boolean redactsOtherInvites(Room room, StoredEvent erased) {
+        String originName = room.getOrigin(erased).getCertificate().name();
+        RoomServers servers = room.getServers();
+        return context.getServerName()
+                .equals(
+                        servers.isJoined(originName)
+                                ? originName
+                                : servers.getJoinedServers().stream()
+                                        .findFirst()
+                                        .orElse(""));
+    }
+
+    /** Adds entries for the invites between other servers that can have carried {@code formerBody}. */
+    private void addOtherInvites(Room room, EventBody formerBody) {
+        room.getCurrentState().forEach(event -> {
+            if (event.getMembership() == Membership.INVITE
+                    && !Identifiers.isUserOfServer(event.getSender(), context.getServerName())
+                    && !Identifiers.isUserOfServer(event.getStateKey(), context.getServerName())
+                    && !Identifiers.isUserOfServer(event.getStateKey(), Identifiers.getServerName(event.getSender()))
+                    && StrippedState.mayInclude(formerBody, event.getSender(), event.getStateKey())) {
+                getEntries(room).storeEntry(event.getPosition());
+            }
+        });
     }
 
     /** Implements {@link RoomGateway#listUndeliveredInvites}. */
@@ -146,10 +180,14 @@ public final class MemberEventDelivery {
                 .toList()) {
             if (entry.serverName.equals(serverName) && entry.delivery instanceof InviteDelivery delivery) {
                 Message message = delivery.createMessage();
+                boolean needsUpdate = entry.needsUpdate && delivery.action == Action.INVITE;
                 InviteStatus status = receiptFinder.apply(message);
                 if (status == null
                         || !delivery.handleAnswer(new InviteReceipt(entry.owner.room.getId(), entry.eventId, status))) {
                     messages.add(message);
+                }
+                if (needsUpdate) {
+                    messages.add(new InviteUpdate((Invite) message));
                 }
             }
         }
@@ -292,9 +330,7 @@ public final class MemberEventDelivery {
             StateEvent member = state.get(EventTypes.MEMBER, entry.userId);
             Membership membership = state.getMembership(entry.userId);
             Priority priority = room.getServers().isJoined(entry.serverName) ? Priority.NORMAL : Priority.URGENT;
-            entry.current = member != null
-                    && member.getPosition() == entry.position
-                    && Identifiers.isUserOfServer(entry.senderId, context.getServerName());
+            entry.current = member != null && member.getPosition() == entry.position && entry.isOwn();
             unknownUserEntries.remove(entry);
             if (membership != Membership.INVITE) {
                 if (membership == Membership.JOIN || directory.findPeer(entry.serverName) == null) {
@@ -323,7 +359,7 @@ public final class MemberEventDelivery {
         WITHDRAW
     }
 
-    /** A member event about a remote user: one that this server wrote, or an invite that such an event ended. */
+    /** A member event about a remote user: one that this server wrote, or an invite that such an event ended or an erasure outdated. */
     private final class Entry {
         final RoomEntries owner;
         final int position;
@@ -337,6 +373,9 @@ public final class MemberEventDelivery {
 
         /** Whether this is an invite by a local user that was in the room's state at the last examination. */
         boolean current;
+
+        /** Whether a copy with since erased content may have left while the invite was pending. A second stored byte says so. */
+        boolean needsUpdate;
 
         private @Nullable Action action;
         private @Nullable Delivery delivery;
@@ -359,7 +398,13 @@ public final class MemberEventDelivery {
         @SuppressWarnings("EnumOrdinal")
         void storeProgress(Progress value) {
             progress = value;
-            context.store().put(getKey(), new byte[] {(byte) value.ordinal()});
+            needsUpdate &= value == Progress.PENDING;
+            byte ordinal = (byte) value.ordinal();
+            context.store().put(getKey(), needsUpdate ? new byte[] {ordinal, 1} : new byte[] {ordinal});
+        }
+
+        boolean isOwn() {
+            return Identifiers.isUserOfServer(senderId, context.getServerName());
         }
 
         void startDelivery(Action newAction, Priority priority) {
@@ -422,7 +467,12 @@ public final class MemberEventDelivery {
 
         @Override
         protected void sendMessage(Connection connection) {
-            connection.sendMessage(createMessage());
+            Message message = createMessage();
+            if (message instanceof InviteRedaction && isUnsupported(connection, InviteRedaction.FEATURE)) {
+                entry.cancelDelivery();
+            } else {
+                connection.sendMessage(message);
+            }
         }
 
         Message createMessage() {
@@ -433,7 +483,10 @@ public final class MemberEventDelivery {
                     action == Action.WITHDRAW
                             ? StrippedState.buildForWithdrawal(entry.userId)
                             : StrippedState.buildForInvite(context.store(), room, entry.position));
-            return action == Action.UPDATE ? new InviteUpdate(invite) : invite;
+            if (action != Action.UPDATE) {
+                return invite;
+            }
+            return entry.isOwn() ? new InviteUpdate(invite) : new InviteRedaction(invite);
         }
 
         @Override
@@ -457,7 +510,7 @@ public final class MemberEventDelivery {
         }
 
         private void recordProgress(Progress progress) {
-            entry.storeProgress(progress);
+            entry.storeProgress(entry.needsUpdate ? Progress.OUTDATED : progress);
             entry.owner.scheduleExamination(entry);
         }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -46,6 +47,25 @@ public final class StrippedState {
                         ? invite
                         : createMemberBody(invite.sender(), requireNonNull(invite.stateKey()), Membership.INVITE));
         return stripped;
+    }
+
+    /** Returns {@code invite} with each event redacted whose content {@code other} lacks under the same key. */
+    static Invite redactDifferences(Invite invite, Invite other) {
+        return new Invite(
+                invite.roomId(),
+                invite.eventId(),
+                invite.strippedState().stream()
+                        .map(body ->
+                                other.strippedState().stream().anyMatch(candidate -> hasSameContent(body, candidate))
+                                        ? body
+                                        : Contents.redactBody(body))
+                        .toList());
+    }
+
+    private static boolean hasSameContent(EventBody first, EventBody second) {
+        return first.type().equals(second.type())
+                && Objects.equals(first.stateKey(), second.stateKey())
+                && Arrays.equals(first.content(), second.content());
     }
 
     static List<EventBody> buildForWithdrawal(String userId) {

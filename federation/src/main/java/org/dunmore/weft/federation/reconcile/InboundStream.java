@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.UnprovenErasureException;
@@ -57,6 +58,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
         /** Suspends the peer in this room, for a cause that an honest peer can have too. */
         void recordUnprovenFault(String cause);
+
+        /** The peer sent {@code eventId} erased, without a proof or a code that the operator has accepted. */
+        void recordUnprovenErasure(EventId eventId, String cause);
 
         void recordProvenFault(String cause);
     }
@@ -360,8 +364,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             String cause = "sent an invalid pack: " + e.getMessage();
             if (LivePackCodec.isLivePack(item.bytes) && isCaughtUp()) {
                 listener.resynchronizeStream(cause);
-            } else if (e instanceof UnprovenErasureException) {
-                listener.recordUnprovenFault(cause);
+            } else if (e instanceof UnprovenErasureException unproven) {
+                listener.recordUnprovenErasure(unproven.getEventId(), cause);
             } else {
                 listener.recordProvenFault(cause);
             }

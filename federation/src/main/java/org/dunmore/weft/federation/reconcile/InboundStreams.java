@@ -63,6 +63,10 @@ final class InboundStreams {
         }
     }
 
+    UnprovenErasures getUnprovenErasures() {
+        return shared.unprovenErasures;
+    }
+
     TrialBudget getTrialBudget() {
         return shared.trialBudget;
     }

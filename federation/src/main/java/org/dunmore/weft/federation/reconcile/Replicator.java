@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
@@ -58,7 +59,7 @@ public final class Replicator {
         this.peers = peers;
         this.disseminationFactory = disseminationFactory;
         this.joinListener = joinListener;
-        shared = new SharedResources(context.scheduler());
+        shared = new SharedResources(context);
         context.rooms().getRooms().forEach(room -> addReplica(room, room.getLength()));
         context.rooms().addAppendListener(this::handleAppended);
     }
@@ -82,6 +83,21 @@ public final class Replicator {
     /** Returns whether {@code userId} belongs to {@code peer} and could join the room of {@code replica} now. */
     public boolean mayJoin(RoomReplica replica, Peer peer, String userId) {
         return replica.getLocalRoom().admitsJoin(peer.getName(), userId);
+    }
+
+    public UnprovenErasures getUnprovenErasures() {
+        return shared.unprovenErasures;
+    }
+
+    /** Ends the suspensions for packs that omitted the content of {@code eventId}, whose code the operator has accepted. */
+    public void resumeAfterErasureCode(EventId eventId) {
+        for (UnprovenErasures.Refusal refusal : shared.unprovenErasures.removeRefusals(eventId)) {
+            RoomReplica replica = replicas.get(refusal.roomId());
+            if (replica != null) {
+                replica.getLink(refusal.peer()).getState().getBudget().liftSuspension(refusal.evidence());
+                replica.handlePeerChanged(refusal.peer());
+            }
+        }
     }
 
     public long getLastAppendMillis() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.federation.fetch.TrialBudget;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The caches, budgets and stream table that the rooms of one server share. */
@@ -16,6 +17,7 @@ final class SharedResources {
 
     final TrialBudget trialBudget = new TrialBudget();
     final StreamTable streams;
+    final UnprovenErasures unprovenErasures;
     final PackCompactor packCompactor = new PackCompactor();
     final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
     final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
@@ -25,7 +27,8 @@ final class SharedResources {
     /** When a large pack with new events was last stored in any room. */
     long lastGapPackMillis = Scheduler.DISTANT_PAST;
 
-    SharedResources(Scheduler scheduler) {
-        streams = new StreamTable(scheduler);
+    SharedResources(NodeContext context) {
+        streams = new StreamTable(context.scheduler());
+        unprovenErasures = new UnprovenErasures(context);
     }
 }

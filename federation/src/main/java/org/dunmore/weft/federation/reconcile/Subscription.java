@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.Room;
@@ -253,6 +254,15 @@ public final class Subscription implements InboundStream.Listener {
     public void recordUnprovenFault(String cause) {
         budget.recordFault(local.getNow(), 1, cause);
         suspendPeer();
+    }
+
+    @Override
+    public void recordUnprovenErasure(EventId eventId, String cause) {
+        streams.getUnprovenErasures()
+                .addRefusal(new UnprovenErasures.Refusal(roomId, peer, eventId, cause, local.getNow()));
+        // Without a lost trial, only the suspension delays the next fetch, and an accepted code lifts that.
+        source.cancelFetch();
+        recordUnprovenFault(cause);
     }
 
     /** The peer can repeat the fault at each server that shares this one's link, so the suspension scales with them. */

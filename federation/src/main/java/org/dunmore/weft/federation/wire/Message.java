@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.wire;
 import java.util.Arrays;
 import java.util.List;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -247,7 +248,17 @@ public sealed interface Message {
         }
     }
 
-    /** Answers an {@link Invite} or {@link InviteUpdate}, once its effect is durable. */
+    /** From any server: redacts each event of the receiver's copy of {@code invite} that differs from this version. */
+    record InviteRedaction(Invite invite) implements RoomMessage {
+        public static final String FEATURE = "invite-redactions";
+
+        @Override
+        public RoomId roomId() {
+            return invite.roomId();
+        }
+    }
+
+    /** Answers an {@link Invite}, {@link InviteUpdate} or {@link InviteRedaction}, once its effect is durable. */
     record InviteReceipt(RoomId roomId, EventId eventId, InviteStatus status) implements Answer {}
 
     /** Asks a server that has left the room to consent to the erasure of its event {@code eventId}. */
@@ -259,6 +270,25 @@ public sealed interface Message {
             EventId eventId,
             boolean settled,
             @Nullable ErasureProof proof) implements Answer {}
+
+    /** Asks for the erasure proofs of the sender's own events. {@code cursor} is 0, or from a {@link ProofList}. */
+    record ProofListRequest(RoomId roomId, int cursor) implements RoomMessage {
+        public static final String FEATURE = "proof-lists";
+    }
+
+    /**
+     * Answers the {@link ProofListRequest} with {@code cursor}.
+     *
+     * @param settled false if the sender is recovering the room, so that the request must be repeated
+     * @param nextCursor 0 on the last page
+     */
+    record ProofList(RoomId roomId, int cursor, boolean settled, List<ProofEntry> proofs, int nextCursor)
+            implements Answer {
+        @Override
+        public EventId eventId() {
+            return roomId.createEventId();
+        }
+    }
 
     /** What became of an invite at its user's server. */
     enum InviteStatus {

@@ -9,6 +9,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -125,6 +126,7 @@ public final class MessageCodec {
             case Offer m -> m.eventId().write(writeHeader(26, m, out));
             case Invite m -> writeInvite(m, writeHeader(27, m, out));
             case Message.InviteUpdate m -> writeInvite(m.invite(), writeHeader(40, m, out));
+            case Message.InviteRedaction m -> writeInvite(m.invite(), writeHeader(59, m, out));
             case Message.InviteReceipt m ->
                 writeEnum(
                         m.status(),
@@ -140,6 +142,12 @@ public final class MessageCodec {
                     proof.write(out);
                 }
             }
+            case Message.ProofListRequest m -> writeHeader(62, m, out).writeVarint(m.cursor());
+            case Message.ProofList m ->
+                ErasureEvents.writeProofList(
+                                m.proofs(),
+                                writeHeader(63, m, out).writeVarint(m.cursor()).writeBoolean(m.settled()))
+                        .writeVarint(m.nextCursor());
             case Message.Media m -> MediaCodec.encode(m.body(), out);
             case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
@@ -201,6 +209,7 @@ public final class MessageCodec {
             case 41 ->
                 new Message.InviteReceipt(
                         RoomId.read(in), EventId.read(in), readEnum(Message.InviteStatus.values(), in));
+            case 59 -> new Message.InviteRedaction(readInvite(in));
             case 60 -> new Message.ErasureRequest(RoomId.read(in), EventId.read(in));
             case 61 ->
                 new Message.ErasureReceipt(
@@ -208,6 +217,14 @@ public final class MessageCodec {
                         EventId.read(in),
                         in.readBoolean(),
                         in.readBoolean() ? ErasureProof.read(in) : null);
+            case 62 -> new Message.ProofListRequest(RoomId.read(in), in.readVarint());
+            case 63 ->
+                new Message.ProofList(
+                        RoomId.read(in),
+                        in.readVarint(),
+                        in.readBoolean(),
+                        ErasureEvents.readProofList(in),
+                        in.readVarint());
             case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));

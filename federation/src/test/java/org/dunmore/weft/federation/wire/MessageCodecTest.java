@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -99,7 +100,10 @@ class MessageCodecTest {
             new Message.Relay(new RelayMessage.Credit(3, 4096)),
             new Message.Relay(new RelayMessage.Close(3)),
             new Message.InviteReceipt(room, id, Message.InviteStatus.INBOX_FULL),
+            new Message.InviteRedaction(new Invite(room, id, List.of())),
             new Message.ErasureRequest(room, id),
+            new Message.ProofListRequest(room, 7),
+            new Message.ProofList(room, 7, true, List.of(new ProofEntry(id, new ErasureProof(new byte[64], bytes))), 9),
             new Message.ErasureReceipt(room, id, false, null),
             new Message.ErasureReceipt(room, id, true, new ErasureProof(new byte[64], bytes)),
             new Receipt(room, id, true, List.of(id)),

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -103,6 +104,23 @@ class ContestedErasureTest {
         healNetwork();
 
         assertThat(isErased(AUTHOR)).isFalse();
+    }
+
+    @Test
+    void joinedOriginSignsNoRequest() {
+        createRoom(1);
+        ServerProcess origin = fixture.getServer(AUTHOR).getProcess();
+        List<Message.ErasureReceipt> receipts = new ArrayList<>();
+
+        origin.runTask(() -> receipts.add(origin.getNode()
+                .startEraser(origin::getView)
+                .answerRequest(
+                        fixture.getServer(CREATOR).getName(),
+                        new Message.ErasureRequest(fixture.roomId(), target),
+                        _ -> true)));
+
+        assertThat(receipts).containsExactly(new Message.ErasureReceipt(fixture.roomId(), target, false, null));
+        assertTargetIsKept(true);
     }
 
     @Test

@@ -126,6 +126,41 @@ class ErasureTest {
         assertThat(fixture.hasEvent(1, redaction)).isFalse();
     }
 
+    /** The origin restarts after its recovery, and before the creator's server 0 can answer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredOriginThatHasLeftErasesItsTextsAgain(boolean isInterrupted) {
+        Fixture fixture = Fixture.createFixture(3);
+        List<EventId> targets = new ArrayList<>();
+        IntStream.range(0, 70).forEach(_ -> targets.add(sendSecret(fixture, 1)));
+        fixture.sendMessages(0, 5000);
+        fixture.awaitConvergence(0, 1, 2);
+        targets.add(sendSecret(fixture, 1));
+        EventId kept = fixture.sendMessage(1);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        EventId leave = fixture.setMembership(1, 1, "leave");
+        fixture.awaitEvent(0, leave);
+        targets.forEach(target -> redactEvent(fixture, 0, target));
+        fixture.simulation().runFor(2 * SETTLE_MILLIS);
+        awaitErasure(fixture, targets.getLast(), 0, 1, 2);
+
+        if (isInterrupted) {
+            fixture.splitNetwork(0);
+        }
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        fixture.awaitEvent(1, leave);
+        if (isInterrupted) {
+            fixture.getServer(2).kill();
+            fixture.simulation().runFor(SETTLE_MILLIS);
+            assertThat(isErased(fixture, 1, targets.getLast())).isFalse();
+            fixture.restartServer(1, _ -> {});
+            fixture.getNetwork().healNetwork();
+        }
+
+        awaitErasure(fixture, targets.getLast(), 1);
+        assertThat(isErased(fixture, 1, kept)).isFalse();
+    }
+
     @Test
     void moreRedactionsThanPendingRequestsFollowABan() {
         Fixture fixture = Fixture.createFixture(2);
@@ -251,6 +286,26 @@ class ErasureTest {
         joinRoom(fixture, 4, 0);
         fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1, 3, 4);
+    }
+
+    @Test
+    void acceptedCodeEndsSuspensionAtOnce() {
+        Fixture fixture = Fixture.createFixture(3);
+        fixture.getServer(2).kill();
+        EventId target = sendSecret(fixture, 1);
+        fixture.awaitConvergence(0, 1);
+        fixture.getServer(1).kill();
+        redactEvent(fixture, 0, target);
+        eraseLocally(fixture, 0, target, null);
+        fixture.getServer(2).start();
+        fixture.simulation().runFor(400_000);
+        SimulatedServer server = fixture.getServer(2);
+        assertThat(server.getNode().listUnprovenErasures()).hasSize(1);
+
+        server.getProcess().runTask(() -> server.getNode().acceptErasureCode(target.toString()));
+
+        assertThat(fixture.awaitEvent(2, target)).isLessThan(5000);
+        assertThat(server.getNode().listUnprovenErasures()).isEmpty();
     }
 
     @Test

@@ -28,7 +28,7 @@ final class DiskPurger {
     private static final int POLL_MILLIS = 50;
 
     /** A peer's flood of erasure events must not block a backup or a purge. */
-    private static final int ERASER_TIMEOUT_MILLIS = 30_000;
+    static final int ERASER_TIMEOUT_MILLIS = 30_000;
 
     private final AdminContext context;
     private final KeyValueStore store;
@@ -69,7 +69,10 @@ final class DiskPurger {
                 .exceptionally(_ -> null)
                 .thenCompose(_ -> scrubStore())
                 .thenRunAsync(
-                        context.database()::purgeDeletedData,
+                        () -> {
+                            context.database().purgeDeletedData();
+                            context.database().awaitCheckpointRelease();
+                        },
                         Thread.ofPlatform().name("weft-purge")::start)
                 .whenCompleteAsync((_, failure) -> finishPurge(failure), eventLoop);
         return lastPurge;

@@ -24,6 +24,26 @@ import org.dunmore.weft.server.http.Response;
 record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger purger) {
     private static final int MAX_LISTED_EVENTS = 1000;
 
+    /** A purge is repeated if a listed event was confirmed during it. After the last, that event stays listed. */
+    private static final int MAX_PURGE_COUNT = 3;
+
+    private record Target(Room room, int position) {
+        boolean isErased() {
+            return room.getEvent(position).getErasure() != null;
+        }
+
+        Map<String, String> describeTarget() {
+            StoredEvent event = room.getEvent(position);
+            return Map.of(
+                    "room_id",
+                    room.getId().toString(),
+                    "event_id",
+                    event.getId().toString(),
+                    "sender",
+                    event.getSender());
+        }
+    }
+
     /** Erases a redacted event on this server, without its origin's proof. */
     Response eraseEvent(Request request) {
         Room room = rooms.findRoom(request);
@@ -48,7 +68,7 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
     Response acceptCode(Request request) {
         String code = JsonFields.parseBody(request).getString("code");
         try {
-            context.server().rooms().getErasureCodes().acceptCode(code);
+            context.node().acceptErasureCode(code);
             return Response.fromJson(Map.of());
         } catch (MalformedDataException e) {
             throw MatrixException.createInvalidParameterError("invalid code: " + e.getMessage());
@@ -57,31 +77,42 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
 
     /** Purges the disk, and lists the redacted events whose content stays because no origin has confirmed them. */
     CompletableFuture<Response> purgeDisk() {
+        return purgeAndList(MAX_PURGE_COUNT)
+                .thenApply(unconfirmed -> Response.fromJson(Map.of(
+                        "unconfirmed",
+                        unconfirmed.stream().map(Target::describeTarget).toList())));
+    }
+
+    /** The list precedes the purge, because the files keep a text that is erased while the purge runs. */
+    private CompletableFuture<Set<Target>> purgeAndList(int remainingCount) {
+        return purger.awaitEraser(DiskPurger.ERASER_TIMEOUT_MILLIS)
+                .thenCompose(_ -> listUnconfirmed())
+                .thenCompose(unconfirmed -> purger.purgeDisk()
+                        .exceptionally(failure -> {
+                            throw new MatrixException(
+                                    500,
+                                    "M_UNKNOWN",
+                                    String.valueOf(
+                                            requireNonNull(failure.getCause()).getMessage()));
+                        })
+                        .thenCompose(
+                                _ -> remainingCount > 1 && unconfirmed.stream().anyMatch(Target::isErased)
+                                        ? purgeAndList(remainingCount - 1)
+                                        : CompletableFuture.completedFuture(unconfirmed)));
+    }
+
+    private CompletableFuture<Set<Target>> listUnconfirmed() {
         RedactionScan scan =
                 new RedactionScan(context.server().store(), context.server().rooms());
-        Set<Map<String, String>> unconfirmed = new LinkedHashSet<>();
+        Set<Target> unconfirmed = new LinkedHashSet<>();
         ObjIntConsumer<Room> visitor = (room, position) -> {
             StoredEvent target =
                     context.clientApi().getView(room).getRedactions().findTarget(room.getEvent(position));
             if (target != null && unconfirmed.size() < MAX_LISTED_EVENTS && isRedactedWithContent(room, target)) {
-                unconfirmed.add(Map.of(
-                        "room_id",
-                        room.getId().toString(),
-                        "event_id",
-                        target.getId().toString(),
-                        "sender",
-                        target.getSender()));
+                unconfirmed.add(new Target(room, target.getPosition()));
             }
         };
-        return purger.purgeDisk()
-                .exceptionally(failure -> {
-                    throw new MatrixException(
-                            500,
-                            "M_UNKNOWN",
-                            String.valueOf(requireNonNull(failure.getCause()).getMessage()));
-                })
-                .thenCompose(_ -> purger.repeatSlice(() -> scan.scanSlice(visitor), 1))
-                .thenApply(_ -> Response.fromJson(Map.of("unconfirmed", unconfirmed)));
+        return purger.repeatSlice(() -> scan.scanSlice(visitor), 1).thenApply(_ -> unconfirmed);
     }
 
     private boolean isRedactedWithContent(Room room, StoredEvent event) {

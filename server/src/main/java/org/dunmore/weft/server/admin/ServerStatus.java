@@ -56,6 +56,9 @@ public record ServerStatus(
                 .map(peer -> new ThrottleRow(peer.name(), null, peer.throttleEvidence()));
         Stream<ThrottleRow> suspensions = node.getSuspensions().stream()
                 .map(entry -> new ThrottleRow(entry.serverName(), entry.roomId().toString(), entry.evidence()));
+        Stream<ThrottleRow> unprovenErasures = node.listUnprovenErasures().stream()
+                .map(entry ->
+                        new ThrottleRow(entry.peer().getName(), entry.roomId().toString(), entry.evidence()));
         return new ServerStatus(
                 context.server().serverName(),
                 context.setup().identity().certificate().generation(),
@@ -74,7 +77,9 @@ public record ServerStatus(
                 node.getRooms().getRooms().stream()
                         .map(room -> describeRoom(room, node))
                         .toList(),
-                Stream.concat(throttledPeers, suspensions).toList());
+                Stream.concat(throttledPeers, Stream.concat(suspensions, unprovenErasures))
+                        .distinct()
+                        .toList());
     }
 
     /** Returns the start of the room's name, or its ID. */

@@ -5,7 +5,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +45,6 @@ public final class Database implements AutoCloseable {
     /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
     static final int MIN_FORMAT_VERSION = 3;
 
-    /** A checkpoint that is older than this counts as abandoned. */
-    private static final Duration CHECKPOINT_LIFETIME = Duration.ofMinutes(10);
-
     /** To avoid page faults a batch's memory is reused, unless it has grown beyond this. */
     private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
 
@@ -61,6 +57,7 @@ public final class Database implements AutoCloseable {
     }
 
     private final Path directory;
+    private final Checkpoints checkpoints;
     private final EngineOptions options;
     private final RocksDB rocks;
     private final ValueLog valueLog;
@@ -72,7 +69,6 @@ public final class Database implements AutoCloseable {
     private final boolean copied;
     private final boolean mayLackWrites;
     private volatile boolean closing;
-    private long lastCheckpointNumber;
 
     /**
      * Opens the database, or creates it. Fails if another process has it open. Drops the write-ahead log from its first
@@ -86,6 +82,7 @@ public final class Database implements AutoCloseable {
     private Database(Path directory, Mode mode) {
         boolean readOnly = mode == Mode.VERIFY || mode == Mode.SALVAGE;
         this.directory = directory;
+        checkpoints = new Checkpoints(directory, System::nanoTime);
         valueLog = new ValueLog(directory);
         CommitMarker.Content confirmed;
         List<Path> logFiles;
@@ -214,12 +211,12 @@ public final class Database implements AutoCloseable {
 
     /** Creates a consistent copy, mostly of hard links, in a new subdirectory, and returns it. Deletes abandoned ones. */
     public synchronized Path createCheckpoint() {
-        lastCheckpointNumber = Math.max(lastCheckpointNumber + 1, System.currentTimeMillis());
-        Path target = directory.resolve(CHECKPOINT_PREFIX + lastCheckpointNumber);
+        Path target = checkpoints.allocatePath();
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
-            deleteAbandonedCheckpoints();
+            checkpoints.deleteAbandoned();
             checkpoint.createCheckpoint(target.toString());
             valueLog.linkFiles(target);
+            checkpoints.registerCheckpoint(target);
             return target;
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot create " + target, e);
@@ -228,7 +225,7 @@ public final class Database implements AutoCloseable {
 
     /**
      * Rewrites all files, so that none holds a value that was overwritten or deleted before the call. Blocks, but writes go
-     * on meanwhile. A checkpoint that is younger than {@link #CHECKPOINT_LIFETIME} keeps its files.
+     * on meanwhile. A checkpoint within its lifetime keeps its files: see {@link #awaitCheckpointRelease}.
      */
     public void purgeDeletedData() {
         purgeLock.lock();
@@ -252,7 +249,7 @@ public final class Database implements AutoCloseable {
                 writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
                 rocks.flush(flush);
                 valueLog.deleteFilesBelow(endFileNumber);
-                deleteAbandonedCheckpoints();
+                checkpoints.deleteAbandoned();
             }
             setBlobAgeCutoff(1);
             try {
@@ -264,6 +261,18 @@ public final class Database implements AutoCloseable {
             throw new StorageException("cannot purge deleted data from " + directory, e);
         } finally {
             purgeLock.unlock();
+        }
+    }
+
+    /** Blocks until no checkpoint keeps files from before the call, and throws if one is still in use after a few seconds. */
+    public void awaitCheckpointRelease() {
+        try {
+            synchronized (this) {
+                checkpoints.deleteAbandoned();
+            }
+            checkpoints.awaitRelease();
+        } catch (IOException e) {
+            throw new StorageException("cannot purge deleted data from " + directory, e);
         }
     }
 
@@ -429,17 +438,6 @@ public final class Database implements AutoCloseable {
         rocks.setOptions(MutableColumnFamilyOptions.builder()
                 .setBlobGarbageCollectionAgeCutoff(cutoff)
                 .build());
-    }
-
-    private void deleteAbandonedCheckpoints() throws IOException {
-        for (Path entry : DataDirectories.listEntries(directory)) {
-            String name = String.valueOf(entry.getFileName());
-            if (name.matches(CHECKPOINT_PREFIX + "[0-9]{1,18}")
-                    && Math.abs(System.currentTimeMillis() - Long.parseLong(name.substring(CHECKPOINT_PREFIX.length())))
-                            > CHECKPOINT_LIFETIME.toMillis()) {
-                DataDirectories.deleteDirectory(entry);
-            }
-        }
     }
 
     /** Without CURRENT, RocksDB would create a new one, and at the next start delete every table as obsolete. */

@@ -79,6 +79,40 @@ class BundleCommandTest extends FederationFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasedTopicLeavesAnInviteThatABundleCarried(boolean receiptHasReturned) throws Exception {
+        federation.addServer("south");
+        JsonClient bob = federation.registerUser("south", "bob");
+        disconnectSouth();
+        String topic = alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.topic", Map.of("topic", "secret"))
+                .path("event_id")
+                .asString();
+        String invite = alice.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/state/m.room.member/@bob:south",
+                        Map.of("membership", "invite", "reason", "other"))
+                .path("event_id")
+                .asString();
+        transferBundle("north", "south");
+        assertThat(bob.get("/sync").toString()).contains("secret");
+        if (receiptHasReturned) {
+            transferBundle("south", "north");
+        }
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + topic + "/1", Map.of());
+        Path delayed = exportBundle("north", "south");
+        if (!receiptHasReturned) {
+            alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + invite + "/2", Map.of());
+            transferBundle("north", "south");
+        }
+
+        importBundle("south", delayed);
+
+        String inviteState = bob.get("/sync").at("/rooms/invite").toString();
+        assertThat(inviteState).contains(roomId).doesNotContain("secret");
+        assertThat(inviteState.contains("\"other\"")).isEqualTo(receiptHasReturned);
+    }
+
     @Test
     void aDamagedBundleIsImportedUpToTheDamage() throws Exception {
         addSouth();

@@ -85,8 +85,17 @@ class EraseCommandTest extends FederationFixture {
         assertThat(searchDirectory("north/data")).isEmpty();
         assertThat(searchExport("north")).isEmpty();
         federation.addServer("west");
+        JsonClient carol = federation.registerUser("west", "carol");
+        assertThatThrownBy(() -> carol.post("/join/" + roomId + "?server_name=north", Map.of()))
+                .hasMessageContainingAll(target, "weft erase --accept");
+        assertThat(federation
+                        .createAdminClient("west")
+                        .get("/status")
+                        .path("throttles")
+                        .toString())
+                .contains(target);
         runOn("west", "erase", "--accept", target);
-        TrainingRun.joinRoom(federation.registerUser("west", "carol"), roomId, "north");
+        TrainingRun.joinRoom(carol, roomId, "north");
         federation.stopServer("north");
         assertThat(runOn("north", "verify")).contains("in 1 rooms");
     }
@@ -125,6 +134,39 @@ class EraseCommandTest extends FederationFixture {
         assertThat(bob.get("/sync").at("/rooms/invite").has(roomId)).isTrue();
         runOn("south", "erase");
         assertThat(searchDirectory("south/data")).isEmpty();
+    }
+
+    @Test
+    void aRedactedTopicLeavesAPendingInviteOfADepartedInviter() throws Exception {
+        String topic = putEvent(alice, "state/m.room.topic", Map.of("topic", "patient-invite!"));
+        putEvent(alice, "state/m.room.power_levels", Map.of());
+        JsonClient bob = addSouth();
+        federation.addServer("west");
+        JsonClient carol = federation.registerUser("west", "carol");
+        bob.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@carol:west"));
+        waitUntil(() -> carol.get("/sync").toString().contains("patient-invite!"));
+        bob.post("/rooms/" + roomId + "/leave", Map.of());
+        awaitEqualRooms();
+
+        redactEvent(topic);
+
+        waitUntil(() -> !carol.get("/sync").toString().contains("patient-invite!"));
+        assertThat(carol.get("/sync").at("/rooms/invite").has(roomId)).isTrue();
+        runOn("west", "erase");
+        assertThat(searchDirectory("west/data")).isEmpty();
+    }
+
+    /** The command's wait for the local eraser ends at about the time when the origin confirms. */
+    @Test
+    void aTextThatIsConfirmedDuringThePurgeIsPurgedOrListed() throws Exception {
+        JsonClient bob = addSouth();
+        String target = sendMessage(bob, "patient-late!");
+        awaitEqualRooms();
+        redactEvent(target);
+
+        String output = runOn("north", "erase");
+
+        assertThat(searchDirectory("north/data")).hasSizeLessThanOrEqualTo(output.contains(target) ? 1 : 0);
     }
 
     private void joinFromNewServer(String serverName) throws Exception {

@@ -136,6 +136,19 @@ class CanceledRedactionTest extends TwoServerRoom {
     }
 
     @Test
+    void erasureWithoutAppendReachesCachedRenderings() {
+        setLevels(creator, 0, 0);
+        bob.redactEvent(room, target);
+        assertTextIsShown();
+        Room stored = west.getRoom(room);
+
+        stored.eraseContent(stored.findPosition(target), null);
+
+        assertThat(alice.readTexts(room)).containsExactly("");
+        assertThat(alice.getEvent(room, target).get("content")).isEmpty();
+    }
+
+    @Test
     void onlyValidRedactionBlanksRoomNameInInvites() {
         EventId name = creator.setState(room, "m.room.name", "", "{'name':'Clinic'}");
         creator.setLevel(room, carol, 50);

@@ -1,0 +1,3 @@
+# A checkpoint kept erased text
+
+Found by the operator tester. It is [the same bug](bug-crash-in-checkpoint-keeps-erased-content.md) as the storage tester's, with the same fix and test.

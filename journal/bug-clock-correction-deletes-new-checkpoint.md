@@ -1,0 +1,4 @@
+# A clock correction deleted new checkpoints
+
+Found by the tester of the reports. A checkpoint's age was read from its name, which stayed ahead after a backward step of the clock, so concurrent backups failed.
+It now comes from the monotonic clock: see [the fix](bug-crash-in-checkpoint-keeps-erased-content.md). Test: `CheckpointsTest.lifetimeDependsOnMonotonicClockOnly`.
