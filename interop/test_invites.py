@@ -2,9 +2,10 @@
 
 import json
 import urllib.request
+from contextlib import closing
 
 from cluster_case import ClusterTestCase, wait_until
-from sync_client import RequestError, SyncClient, User
+from sync_client import Connection, RequestError, SyncClient, User
 
 
 def get_room_status(user, room_id):
@@ -43,7 +44,7 @@ class InviteTest(ClusterTestCase):
         inviter = self.register_users("inviter")[0]
         server = self.servers[1]
         user_id, mistyped_id = f"@newcomer:{server['name']}", "@newcomer:mistyped.test"
-        request = {"preset": "trusted_private_chat", "invite": [user_id, mistyped_id]}
+        request = {"preset": "private_chat", "invite": [user_id, mistyped_id]}
         room_id = inviter.send_request("POST", "/createRoom", request)["room_id"]
         with self.assertRaises(RequestError) as refusal:
             inviter.send_request("POST", f"/rooms/{room_id}/invite", {"user_id": f"@Newcomer:{server['name']}"})
@@ -59,3 +60,25 @@ class InviteTest(ClusterTestCase):
         await_section(SyncClient(User(server["client_url"], "newcomer"), False), room_id, "invite")
 
         wait_until("one invite is listed", lambda: list(map_invite_states(inviter, room_id)) == [mistyped_id])
+
+    def test_only_the_operator_creates_an_invitee_who_has_a_level(self):
+        inviter, member = self.register_users("trusting")[:2]
+        server = self.servers[1]
+        user_id = f"@trusted:{server['name']}"
+        request = {"preset": "trusted_private_chat", "invite": [user_id, member.user_id]}
+        room_id = inviter.send_request("POST", "/createRoom", request)["room_id"]
+        member.join_room(room_id, inviter)
+        wait_until("the invite is listed", lambda: map_invite_states(inviter, room_id) == {user_id: "unknown_user"})
+
+        with self.assertRaisesRegex(RequestError, "M_USER_IN_USE"):
+            User(server["client_url"], "trusted")
+        account = {"username": "trusted", "password": "trusted-password"}
+        headers = {"Authorization": f"Bearer {server['admin_token']}"}
+        url = f"{server['admin_url']}/_weft/admin/v1/users"
+        urllib.request.urlopen(urllib.request.Request(url, json.dumps(account).encode(), headers)).close()
+
+        login = {"type": "m.login.password", "user": user_id, "password": account["password"]}
+        token = member.send_request("POST", "/login", login)["access_token"]
+        with closing(Connection(server["client_url"], token)) as connection:
+            self.assertIn(room_id, connection.send_request("GET", "/sync")["rooms"]["invite"])
+        wait_until("no invite is listed", lambda: not map_invite_states(inviter, room_id))

@@ -9,3 +9,6 @@ Found by the clients tester. After a wipe, anyone could register a user who had 
 **Test.** `RegistrationTest.aPowerLevelReservesTheNameOfAnInvitedUser`.
 
 **Cost.** If a room that the server stores gives a level to an invited user who has no account yet, only the operator can create that account.
+
+**Replaced test.** `test_inviter_learns_of_mistyped_and_unregistered_users` in `interop/` registered the invited creator of a stored room, which is this bug. It keeps all its assertions with an
+invitee who has no level, and `test_only_the_operator_creates_an_invitee_who_has_a_level` has the former case.
