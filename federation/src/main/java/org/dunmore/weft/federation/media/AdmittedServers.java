@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.media;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,7 +58,12 @@ final class AdmittedServers {
             if (admittedNames.contains(ownName) || !Collections.disjoint(admittedNames, joinedNames)) {
                 return new Route(sourceName, admittedNames);
             }
-            admittedNames.stream().filter(visitedNames::add).forEach(queue::add);
+            // The source supplies no server that a member reports as kicked or banned.
+            admittedNames.stream()
+                    .filter(visitedNames::add)
+                    .limit(MAX_EXAMINED_SERVERS)
+                    .sorted(Comparator.comparing(room.getServers()::isKickedOrBanned))
+                    .forEach(queue::add);
         }
         return new Route(senderServerName, joinedNames);
     }

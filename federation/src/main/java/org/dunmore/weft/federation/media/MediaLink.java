@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongToIntFunction;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -62,6 +63,10 @@ final class MediaLink {
 
     CompletableFuture<Reply> requestManifest(Reference reference, int hopLimit) {
         return sendRequest(id -> new MediaMessage.ManifestRequest(id, reference, hopLimit));
+    }
+
+    CompletableFuture<Reply> queryRemoval(RoomId roomId, String serverName, int hopLimit) {
+        return sendRequest(id -> new MediaMessage.RemovalQuery(id, roomId, serverName, hopLimit));
     }
 
     /** The range takes {@code length} bytes of the window until {@link #releaseBytes}. */

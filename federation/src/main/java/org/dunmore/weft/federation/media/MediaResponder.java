@@ -23,6 +23,7 @@ final class MediaResponder implements Connection.StreamWorker {
 
     private final MediaContext context;
     private final MediaFetcher fetcher;
+    private final RemovalChecks removalChecks;
     private final Connection connection;
     private final RepetitionBudget budget;
     private final Alarm resumeAlarm;
@@ -30,9 +31,18 @@ final class MediaResponder implements Connection.StreamWorker {
     private int heldCount;
     private int readCount;
 
-    MediaResponder(MediaContext context, MediaFetcher fetcher, Connection connection, RepetitionBudget budget) {
+    /** Whether the first request waits for a {@link RemovalChecks} result. The others wait too, to stay in order. */
+    private boolean awaitsCheck;
+
+    MediaResponder(
+            MediaContext context,
+            MediaFetcher fetcher,
+            RemovalChecks removalChecks,
+            Connection connection,
+            RepetitionBudget budget) {
         this.context = context;
         this.fetcher = fetcher;
+        this.removalChecks = removalChecks;
         this.connection = connection;
         this.budget = budget;
         resumeAlarm = new Alarm(context.node().scheduler(), this::scheduleWork);
@@ -55,7 +65,10 @@ final class MediaResponder implements Connection.StreamWorker {
     @Override
     public boolean hasWork() {
         long now = context.getNow();
-        return !requests.isEmpty() && readCount < MAX_READ_COUNT && budget.getAvailableMillis(now) <= now;
+        return !requests.isEmpty()
+                && !awaitsCheck
+                && readCount < MAX_READ_COUNT
+                && budget.getAvailableMillis(now) <= now;
     }
 
     @Override
@@ -67,6 +80,21 @@ final class MediaResponder implements Connection.StreamWorker {
                 || !room.getServers()
                         .getJoinedServers()
                         .contains(connection.getPeer().getName())) {
+            sendStatus(request, Status.UNAVAILABLE);
+            return REQUEST_COST;
+        }
+        CompletableFuture<RemovalChecks.Result> check = removalChecks.checkRemoval(
+                room, connection.getPeer().getName(), MediaMessage.RemovalQuery.MAX_HOP_LIMIT);
+        if (!check.isDone()) {
+            requests.addFirst(request);
+            awaitsCheck = true;
+            var _ = check.thenRun(() -> {
+                awaitsCheck = false;
+                scheduleWork();
+            });
+            return REQUEST_COST;
+        }
+        if (check.resultNow() == RemovalChecks.Result.REMOVED) {
             sendStatus(request, Status.UNAVAILABLE);
             return REQUEST_COST;
         }

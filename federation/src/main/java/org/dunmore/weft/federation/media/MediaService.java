@@ -43,6 +43,7 @@ public final class MediaService {
     private final MediaContext context;
     private final CitationIndex index;
     private final MediaFetcher fetcher;
+    private final RemovalChecks removalChecks;
     private final ForwardVerifier forwardVerifier;
     private final Map<Connection, MediaResponder> responders = new HashMap<>();
     private final Map<Peer, RepetitionBudget> budgets = new HashMap<>();
@@ -71,6 +72,7 @@ public final class MediaService {
                 new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis, packetRoundTrips));
         deletionAlarm = new Alarm(node.scheduler(), this::retryDeletions);
         fetcher = new MediaFetcher(context);
+        removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
         node.rooms().setMediaUriListener(this::addCitations);
@@ -133,6 +135,8 @@ public final class MediaService {
                 context.transfers().getLink(connection).handleReply(reply)
                         ? 0
                         : reply.bytes().length / UNREQUESTED_BYTES_PER_COST;
+            case MediaMessage.RemovalQuery query ->
+                MANIFEST_REQUEST_COST + removalChecks.handleQuery(connection, query);
             case MediaMessage.Request request -> {
                 responders.computeIfAbsent(connection, this::createResponder).enqueueRequest(request);
                 yield request instanceof MediaMessage.ManifestRequest ? MANIFEST_REQUEST_COST : 0;
@@ -154,7 +158,7 @@ public final class MediaService {
                                 : Math.ceilDiv(
                                         SHARED_REPETITION_RATE,
                                         context.peers().getSites().getOwnSiteSize())));
-        return new MediaResponder(context, fetcher, connection, budget);
+        return new MediaResponder(context, fetcher, removalChecks, connection, budget);
     }
 
     private void addCitations(Room room, StoredEvent event) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.wire;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 
 /** The encoding of a {@link MediaMessage}: a type byte, the request ID, then its fields. */
@@ -14,6 +15,10 @@ final class MediaCodec {
             case MediaMessage.ManifestRequest m -> writeRequest(64, m, out).writeVarint(m.hopLimit());
             case MediaMessage.RangeRequest m ->
                 writeRequest(65, m, out).writeVarint(m.offset()).writeVarint(m.length());
+            case MediaMessage.RemovalQuery m -> {
+                m.roomId().write(out.writeByte(67).writeVarint(m.requestId()));
+                out.writeString(m.serverName()).writeVarint(m.hopLimit());
+            }
             case MediaMessage.Reply m -> {
                 MessageCodec.writeEnum(m.status(), out.writeByte(66).writeVarint(m.requestId()));
                 out.writeVarint(m.progress()).writeSizedBytes(m.bytes());
@@ -41,6 +46,12 @@ final class MediaCodec {
                         MessageCodec.readEnum(MediaMessage.Status.values(), in),
                         in.readVarlong(),
                         in.readSizedBytes(MediaMessage.Reply.MAX_BYTES, "media reply length"));
+            case 67 ->
+                new MediaMessage.RemovalQuery(
+                        requestId,
+                        RoomId.read(in),
+                        in.readString(Identifiers.MAX_BYTES, "server name"),
+                        in.readVarint(MediaMessage.RemovalQuery.MAX_HOP_LIMIT, "hop limit"));
             default -> throw new IllegalArgumentException("type " + type + " is not a media message");
         };
     }

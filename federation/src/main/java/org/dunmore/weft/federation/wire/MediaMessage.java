@@ -27,6 +27,15 @@ public sealed interface MediaMessage {
     }
 
     /**
+     * Asks whether {@code serverName} is kicked or banned. An available {@link Reply} has the progress 1 if so, and else 0.
+     *
+     * @param hopLimit above 0, a receiver that has left the room asks its former members, with {@code hopLimit - 1}
+     */
+    record RemovalQuery(int requestId, RoomId roomId, String serverName, int hopLimit) implements MediaMessage {
+        public static final int MAX_HOP_LIMIT = 4;
+    }
+
+    /**
      * The answer to a request.
      *
      * @param progress with {@link Status#PENDING}, a number that changes while the sender tries sources or receives files

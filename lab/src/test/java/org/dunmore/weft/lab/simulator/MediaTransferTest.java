@@ -141,6 +141,46 @@ class MediaTransferTest {
         assertThat(eastboundFileBytes).isLessThan(FILE_BYTES * 11L / 10);
     }
 
+    /** Server 3 has not learned of its ban. With {@code witnessLeaves}, the uploader does not know the banning server. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void serverThatHasLeftSuppliesNoServerThatWasBannedLater(boolean witnessLeaves) {
+        createSites(3, 10_000_000);
+        startServers(2);
+        simulation.awaitResult(fixture.getUser(3).joinRoom(fixture.roomId(), west.getFirst()));
+        simulation.awaitResult(fixture.getUser(0)
+                .setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50, fixture.getUser(2), 50)));
+        fixture.awaitConvergence(0, 1, 3);
+        MediaId id = shareFile(FILE_BYTES);
+        fixture.awaitEvent(3, fixture.setMembership(0, 0, "leave"));
+        simulation.runFor(10_000);
+        fixture.getNetwork().cutGroups(simulation.selectServers(1, 2), east);
+        if (witnessLeaves) {
+            fixture.awaitEvent(1, simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), west.get(1))));
+            fixture.awaitEvent(2, fixture.setMembership(1, 1, "leave"));
+        }
+        fixture.setMembership(witnessLeaves ? 2 : 1, 3, "ban");
+
+        requestFile(east.getFirst(), id);
+        simulation.runFor(120_000);
+
+        assertThat(east.getFirst().isJoined(fixture.roomId())).isTrue();
+        assertThat(eastboundFileBytes).isZero();
+    }
+
+    @Test
+    void serverThatHasLeftSuppliesAMemberWhileTheOthersAreDown() {
+        createSites(2, 10_000_000);
+        startServers(3);
+        MediaId id = shareFile(FILE_BYTES);
+        fixture.awaitEvent(2, fixture.setMembership(0, 0, "leave"));
+        west.get(1).kill();
+
+        requestFile(east.getFirst(), id);
+
+        awaitFile(List.of(east.getFirst()), id, 30_000);
+    }
+
     @Test
     void bannedServerGetsNoPartOfAFile() {
         createSites(1, 10_000_000);
