@@ -13,6 +13,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
@@ -57,6 +58,10 @@ final class TransactionBackup {
     private final byte[] secret;
     private final TokenBucket budget = new TokenBucket(TAGS_PER_SECOND, BURST_TAG_COUNT);
     private final ArrayDeque<Tag> waitingTags = new ArrayDeque<>();
+
+    /** The newest {@link #MAX_WAITING_TAGS} of rooms without another member. A server that joins one takes its events. */
+    private final ArrayDeque<Tag> unsharedTags = new ArrayDeque<>();
+
     private final List<Connection> connections = new ArrayList<>();
 
     /** The newest {@link #MAX_WAITING_TAGS} of each connection. */
@@ -69,6 +74,7 @@ final class TransactionBackup {
         this.context = context;
         archive = new TagArchive(context.store());
         retryAlarm = new Alarm(context.scheduler(), this::sendWaitingTags);
+        context.rooms().addTypeListener(EventTypes.MEMBER, (room, _) -> requeueUnsharedTags(room));
         // Ed25519 is deterministic, so the secret survives with the key file.
         secret = Sha256.hash(context.identity().signingKey().sign("weft transaction tag secret".getBytes(UTF_8)));
         context.store().scanPrefix(Table.RECOVERED_TAGS.createKey(), (_, _) -> {
@@ -173,9 +179,14 @@ final class TransactionBackup {
                         target -> batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
                                 .writeLong(tag.maskedKey)
                                 .writeLong(tag.maskedEvent));
-                targets.forEach(target -> recordSentTag(target, new SentTag(tag, now)));
-                return !targets.isEmpty()
-                        || tag.room.getServers().getJoinedServers().size() <= 1;
+                targets.forEach(target ->
+                        addBounded(sentTags.computeIfAbsent(target, _ -> new ArrayDeque<>()), new SentTag(tag, now)));
+                boolean unshared = targets.isEmpty()
+                        && tag.room.getServers().getJoinedServers().size() <= 1;
+                if (unshared) {
+                    addBounded(unsharedTags, tag);
+                }
+                return unshared || !targets.isEmpty();
             });
             budget.spendTokens(now, previousCount - waitingTags.size());
             batches.forEach(
@@ -186,9 +197,18 @@ final class TransactionBackup {
         }
     }
 
-    private void recordSentTag(Connection connection, SentTag sent) {
-        ArrayDeque<SentTag> tags = sentTags.computeIfAbsent(connection, _ -> new ArrayDeque<>());
-        tags.add(sent);
+    private void requeueUnsharedTags(Room room) {
+        List<Tag> tags =
+                unsharedTags.stream().filter(tag -> tag.room.equals(room)).toList();
+        if (!tags.isEmpty()) {
+            unsharedTags.removeIf(tag -> tag.room.equals(room));
+            tags.reversed().forEach(waitingTags::addFirst);
+            retryAlarm.wakeNow();
+        }
+    }
+
+    private static <T> void addBounded(ArrayDeque<T> tags, T tag) {
+        tags.add(tag);
         if (tags.size() > MAX_WAITING_TAGS) {
             tags.remove();
         }

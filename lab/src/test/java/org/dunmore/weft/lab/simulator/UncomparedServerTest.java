@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Server 1 has lost data, and another server that may hold it answers late or not at all. */
 class UncomparedServerTest {
+    private static final byte[] TRANSACTION = "transaction".getBytes(UTF_8);
+
     private final Simulation simulation = new Simulation(1, 3);
     private final SimulatedServer server = simulation.getServer(1);
 
@@ -141,22 +143,43 @@ class UncomparedServerTest {
     void tagThatWasSentIntoACutIsSentAgain() {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         SimulatedServer.Snapshot snapshot = server.takeSnapshot();
-        byte[] transaction = "transaction".getBytes(UTF_8);
         fixture.splitNetwork(1);
+        EventId eventId = sendTransaction(fixture);
+        simulation.runFor(300_000);
+        fixture.getNetwork().healNetwork();
+
+        assertTransactionSurvivesRestore(fixture, snapshot, eventId);
+    }
+
+    @Test
+    void tagOfARoomWithoutOtherMembersGoesToALaterMember() {
+        simulation.startServers();
+        Fixture fixture = new Fixture(simulation, simulation.createRoom(List.of(server)));
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        EventId eventId = sendTransaction(fixture);
+        simulation.runFor(60_000);
+        simulation.awaitResult(fixture.getUser(0).joinRoom(fixture.roomId(), server));
+
+        assertTransactionSurvivesRestore(fixture, snapshot, eventId);
+    }
+
+    private EventId sendTransaction(Fixture fixture) {
         EventId eventId = fixture.sendMessage(1);
         Room room = fixture.getRoom(1);
         server.getProcess()
                 .runTask(() ->
-                        getRecovery().recordTransaction(room, transaction, room.getEvent(room.findPosition(eventId))));
-        simulation.runFor(300_000);
-        fixture.getNetwork().healNetwork();
+                        getRecovery().recordTransaction(room, TRANSACTION, room.getEvent(room.findPosition(eventId))));
+        return eventId;
+    }
+
+    private void assertTransactionSurvivesRestore(Fixture fixture, SimulatedServer.Snapshot snapshot, EventId eventId) {
         fixture.awaitConvergence(0, 1);
         simulation.runFor(5000);
 
         fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
         simulation.runUntil(() -> getRecovery().isReady(fixture.roomId()), 10_000, () -> "the room still waits");
 
-        assertThat(getRecovery().findRecoveredEvent(fixture.getRoom(1), transaction))
+        assertThat(getRecovery().findRecoveredEvent(fixture.getRoom(1), TRANSACTION))
                 .matches(event -> event != null && event.getId().equals(eventId));
     }
 
