@@ -18,6 +18,8 @@ import org.dunmore.weft.server.storage.RunHistory.Relation;
 record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) {
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
     String copyLaterChanges() {
+        // The accounts that are copied below replace these marks.
+        restored.applyWrites(Accounts::markDeactivationsUnconfirmed);
         if (!Database.hasDatabase(directory)) {
             return formatWarning("there is no previous data");
         }

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.dunmore.weft.server.storage.OverlayStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A restore keeps the changes of access that followed its backup, or warns. */
@@ -145,6 +147,58 @@ class RestoreAccessTest extends FederationFixture {
         for (Path file : DataDirectories.listEntries(getDataDirectory())) {
             assertThat(Files.getPosixFilePermissions(file)).contains(PosixFilePermission.OWNER_WRITE);
         }
+    }
+
+    @Test
+    void lostReactivationEndsNoMembership() throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "user", "deactivate", "alice");
+        createBackup("first");
+        rejoinAndDeleteData(bob);
+        runOn("north", "restore", directory.resolve("first"));
+        assertMembershipOutlastsASweep(bob);
+
+        runOn("north", "user", "deactivate", "alice");
+        waitUntil(() -> !isJoined(bob, "alice"));
+    }
+
+    @Test
+    @ExpectedToFail("only weft restore marks the deactivations of old data as unconfirmed")
+    void reactivationThatADiskSnapshotLacksEndsNoMembership() throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "user", "deactivate", "alice");
+        federation.stopServer("north");
+        DataDirectories.copyFiles(getDataDirectory(), directory.resolve("snapshot"));
+        federation.startServer("north");
+        rejoinAndDeleteData(bob);
+        Files.move(directory.resolve("snapshot"), getDataDirectory());
+        assertMembershipOutlastsASweep(bob);
+    }
+
+    private void rejoinAndDeleteData(JsonClient observer) throws Exception {
+        waitUntil(() -> !isJoined(observer, "alice"));
+        TrainingRun.joinRoom(logIn("alice", setPassword("reactivate", "alice")), roomId, "south");
+        waitUntil(() -> isJoined(observer, "alice"));
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(getDataDirectory());
+    }
+
+    /** The deactivation of another user runs a sweep at once. */
+    private void assertMembershipOutlastsASweep(JsonClient observer) throws Exception {
+        federation.startServer("north");
+        awaitEqualRooms();
+        federation.createAdminClient("north").post("/users", Map.of("username", "carol", "password", "carol-password"));
+        TrainingRun.joinRoom(logIn("carol", "carol-password"), roomId, "south");
+        waitUntil(() -> isJoined(observer, "carol"));
+        runOn("north", "user", "deactivate", "carol");
+        waitUntil(() -> !isJoined(observer, "carol"));
+        assertThat(isJoined(observer, "alice")).isTrue();
+    }
+
+    private boolean isJoined(JsonClient observer, String username) {
+        return observer.get("/rooms/" + roomId + "/joined_members")
+                .path("joined")
+                .has("@" + username + ":north");
     }
 
     @Test

@@ -34,7 +34,8 @@ class UpgradeTest {
             Path config = federation.getConfigFile("north");
             Files.writeString(config, Files.readString(config).replaceAll("127\\.0\\.0\\.1:[0-9]+", "127.0.0.1:0"));
             if (fromBackup) {
-                LocalFederation.runCommand("restore", directory.resolve("backup"), "--config", config);
+                assertThat(LocalFederation.runCommand("restore", directory.resolve("backup"), "--config", config))
+                        .contains("accounts, logins, tokens, revocations and uploads are kept");
             }
             assertThat(LocalFederation.runCommand("verify", "--config", config)).contains("in " + roomCount + " rooms");
             federation.startOnFreePorts("north");

@@ -32,11 +32,15 @@ public final class Accounts {
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
     private static final String DEACTIVATED = "deactivated";
 
+    /** Marks a deactivation from a backup, which a lost reactivation may have followed. */
+    private static final String UNCONFIRMED = "unconfirmed";
+
     private final ServerContext context;
     private final Devices devices;
     private final JsonTable accounts;
     private final PasswordHasher hasher;
     private final Set<String> deactivatedUserIds = new TreeSet<>();
+    private final Set<String> unconfirmedUserIds = new TreeSet<>();
     private Runnable deactivationListener = () -> {};
 
     public Accounts(ServerContext context, Devices devices) {
@@ -47,6 +51,9 @@ public final class Accounts {
         accounts.forEach(account -> {
             if (account.has(DEACTIVATED)) {
                 deactivatedUserIds.add(account.get("user_id").stringValue());
+            }
+            if (account.has(UNCONFIRMED)) {
+                unconfirmedUserIds.add(account.get("user_id").stringValue());
             }
         });
         // The logins of a backup outlast copyDeactivations.
@@ -61,6 +68,17 @@ public final class Accounts {
                 targetAccounts.put(account, account.get("user_id").stringValue());
             }
         });
+    }
+
+    /** Keeps the deactivations in the store of a stopped server from ending memberships until they are repeated. */
+    public static void markDeactivationsUnconfirmed(KeyValueStore store) {
+        JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
+        for (ObjectNode account : accounts.list()) {
+            if (account.has(DEACTIVATED)) {
+                accounts.put(
+                        account.put(UNCONFIRMED, true), account.get("user_id").stringValue());
+            }
+        }
     }
 
     /** Makes the accounts, logins and registration tokens of a stopped server, {@code target}, those of {@code source}. */
@@ -105,6 +123,7 @@ public final class Accounts {
         String userId = getExistingUserId(localpart);
         accounts.put(JsonFields.createObject().put("user_id", userId).put(DEACTIVATED, true), userId);
         deactivatedUserIds.add(userId);
+        unconfirmedUserIds.remove(userId);
         devices.deleteAllDevices(userId, null);
         deactivationListener.run();
         return userId;
@@ -126,6 +145,13 @@ public final class Accounts {
 
     public List<String> listDeactivatedUserIds() {
         return List.copyOf(deactivatedUserIds);
+    }
+
+    /** Returns the deactivated users who must leave their rooms. A leave cannot be undone, so a doubtful case is omitted. */
+    public List<String> listConfirmedDeactivations() {
+        return deactivatedUserIds.stream()
+                .filter(userId -> !unconfirmedUserIds.contains(userId))
+                .toList();
     }
 
     public boolean isActive(String userId) {

@@ -49,7 +49,7 @@ final class DeactivatedMembers {
     }
 
     private void sweepRooms() {
-        List<String> userIds = accounts.listDeactivatedUserIds();
+        List<String> userIds = accounts.listConfirmedDeactivations();
         if (userIds.isEmpty() || !context.commitGate().isStorageAvailable()) {
             return;
         }
