@@ -180,6 +180,7 @@ public final class JoinFetcher {
                             < (peers.getConnections().isEmpty()
                                     ? SLOW_SOURCE_TIMEOUT_MILLIS
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
+                peers.requestDirectory();
                 context.scheduler().scheduleAction(now + POLL_MILLIS, this::startJoin);
             } else {
                 duplicates = requireNonNull(joinsByRoom.get(roomId)).stream()

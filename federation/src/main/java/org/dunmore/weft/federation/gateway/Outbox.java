@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
     private static final long DEMAND_INTERVAL_MILLIS = 1000;
-    private static final long DIRECTORY_REQUEST_INTERVAL_MILLIS = 10_000;
 
     // A recipient throttles a peer above about 240 requests a second, after a burst of 9,500.
     private static final int MESSAGES_PER_SECOND = 100;
@@ -42,7 +41,6 @@ public final class Outbox {
     private final Scheduler scheduler;
     private final PeerManager peers;
     private final Alarm syncAlarm;
-    private final Alarm directoryAlarm;
     private final Map<String, RecipientQueue> queues = new HashMap<>();
 
     /** Deliveries whose event may not be durable yet, and those of them for which no sync has been requested. */
@@ -50,14 +48,10 @@ public final class Outbox {
 
     private final List<Delivery> newDeliveries = new ArrayList<>();
 
-    /** Recipients that the directory lacks. They get no {@link Peer} and no timer, since users can invent any number. */
-    private final Set<String> unknownServerNames = new HashSet<>();
-
     public Outbox(Scheduler scheduler, PeerManager peers) {
         this.scheduler = scheduler;
         this.peers = peers;
         syncAlarm = new Alarm(scheduler, this::enqueueAfterSync);
-        directoryAlarm = new Alarm(scheduler, this::requestDirectory);
     }
 
     public void handlePeerChanged(Peer peer) {
@@ -112,13 +106,6 @@ public final class Outbox {
                 }
             }
         });
-    }
-
-    private void requestDirectory() {
-        if (!unknownServerNames.isEmpty()) {
-            peers.requestDirectory();
-            directoryAlarm.wakeAfter(DIRECTORY_REQUEST_INTERVAL_MILLIS);
-        }
     }
 
     /** The deliveries of one {@link Delivery.Kind} to one recipient. */
@@ -188,18 +175,15 @@ public final class Outbox {
 
         private void advanceQueue() {
             if (deliveriesByPriority.isEmpty()) {
-                if (queues.remove(serverName, this)) {
-                    unknownServerNames.remove(serverName);
-                }
+                queues.remove(serverName, this);
                 return;
             }
             Peer peer = peers.getDirectory().findPeer(serverName);
             if (peer == null) {
-                unknownServerNames.add(serverName);
-                directoryAlarm.wakeNow();
+                // Users can invent any number of names, so there is no Peer and no timer. A descriptor wakes the queue.
+                peers.requestDirectory();
                 return;
             }
-            unknownServerNames.remove(serverName);
             // A delivery that is confirmed at once does not keep an idle connection open.
             if (!peer.isConnected() || !transmissions.isEmpty()) {
                 requestConnection(peer);

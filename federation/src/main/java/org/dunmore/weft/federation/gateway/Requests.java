@@ -21,6 +21,9 @@ public final class Requests {
     private static final long QUERY_TIMEOUT_MILLIS = 10_000;
     private static final long CONNECT_POLL_MILLIS = 50;
 
+    /** How long a query for an unknown server waits for the directory of a seed that was not connected. */
+    private static final long DIRECTORY_TIMEOUT_MILLIS = 4000;
+
     private record Pending(Peer peer, CompletableFuture<byte[]> future) {}
 
     private final Scheduler scheduler;
@@ -28,6 +31,7 @@ public final class Requests {
     private final Int2ObjectMap<Pending> pendingById = new Int2ObjectOpenHashMap<>();
     private BiFunction<String, byte[], byte[]> queryHandler = (_, _) -> new byte[0];
     private int lastRequestId;
+    private int directoryWaiterCount;
 
     public Requests(Scheduler scheduler, PeerManager peers) {
         this.scheduler = scheduler;
@@ -39,6 +43,28 @@ public final class Requests {
     }
 
     public CompletableFuture<byte[]> sendQuery(String serverName, byte[] payload) {
+        if (peers.getDirectory().findPeer(serverName) != null
+                || directoryWaiterCount >= MAX_PENDING_COUNT
+                || !peers.requestDirectory()) {
+            return sendQueryIfKnown(serverName, payload);
+        }
+        CompletableFuture<Void> waitEnded = new CompletableFuture<>();
+        directoryWaiterCount++;
+        awaitPeer(serverName, scheduler.getNow() + DIRECTORY_TIMEOUT_MILLIS, waitEnded);
+        return waitEnded.thenCompose(_ -> sendQueryIfKnown(serverName, payload));
+    }
+
+    private void awaitPeer(String serverName, long deadlineMillis, CompletableFuture<Void> waitEnded) {
+        if (peers.getDirectory().findPeer(serverName) != null || scheduler.getNow() >= deadlineMillis) {
+            directoryWaiterCount--;
+            waitEnded.complete(null);
+        } else {
+            scheduler.scheduleAction(
+                    scheduler.getNow() + CONNECT_POLL_MILLIS, () -> awaitPeer(serverName, deadlineMillis, waitEnded));
+        }
+    }
+
+    private CompletableFuture<byte[]> sendQueryIfKnown(String serverName, byte[] payload) {
         Peer peer = peers.getDirectory().findPeer(serverName);
         if (peer == null || payload.length > Query.MAX_BYTES) {
             return CompletableFuture.failedFuture(new RemoteFailureException(

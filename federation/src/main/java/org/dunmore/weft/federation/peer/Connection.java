@@ -74,6 +74,7 @@ public final class Connection {
     final Liveness liveness;
     long lastUsedMillis;
     long sentDirectoryDigest;
+    long receivedDirectoryDigest;
     /** How many digests the peer may still answer with a summary. */
     int unansweredDigestCount;
     /** The bytes of all sent messages but subscriptions. */

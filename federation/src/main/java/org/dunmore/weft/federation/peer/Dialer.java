@@ -52,6 +52,7 @@ final class Dialer {
     private static final class Dial {
         final long id;
         final Peer peer;
+        final int addressIndex;
         final String address;
         final long startMillis;
         final boolean handshakeCharged;
@@ -64,7 +65,8 @@ final class Dialer {
             this.startMillis = startMillis;
             this.handshakeCharged = handshakeCharged;
             List<String> addresses = peer.getDialAddresses();
-            address = addresses.get(peer.failureCount % addresses.size());
+            addressIndex = Math.floorMod(peer.addressIndex, addresses.size());
+            address = addresses.get(addressIndex);
         }
     }
 
@@ -137,6 +139,7 @@ final class Dialer {
         long now = scheduler.getNow();
         Peer peer = dial.peer;
         dial.phase = Phase.CONNECTED;
+        peer.addressIndex = dial.addressIndex;
         int roundTripMillis = measuredMillis > 0 ? measuredMillis : (int) (now - dial.startMillis);
         peer.recordRoundTrip(roundTripMillis, now);
         long lastSynMillis = now - roundTripMillis;

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 
 /** Tells connected peers of changes in the {@link Directory}: new records at once, and its digest in case one is lost. */
@@ -41,6 +42,15 @@ final class DirectoryGossip {
         connection.sentDirectoryDigest = directory.getDigest();
         connection.unansweredDigestCount++;
         connection.sendMessage(directory.createDigest());
+    }
+
+    /** Answers a digest, and returns the cost. A peer repeats its digest to keep a directory link open. */
+    long handleDigest(Connection connection, DirectoryDigest message) {
+        if (message.digest() == connection.receivedDirectoryDigest) {
+            connection.markUsed();
+        }
+        connection.receivedDirectoryDigest = message.digest();
+        return directory.handleDigest(connection, message);
     }
 
     void sendChangedDigests() {

@@ -55,12 +55,22 @@ final class Heartbeats {
         }
         boolean hasMany = now - lastManyConnectionsMillis < IDLE_TIMEOUT_MILLIS;
         for (Connection connection : List.copyOf(connections)) {
-            long timeoutMillis =
-                    hasMany && !connection.getPeer().isOverWan() ? LAN_IDLE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS;
+            long timeoutMillis = hasMany && isCheapToReopen(connection.getPeer(), settings.metered())
+                    ? LAN_IDLE_TIMEOUT_MILLIS
+                    : IDLE_TIMEOUT_MILLIS;
             if (connections.size() > MIN_CONNECTION_COUNT && now - connection.lastUsedMillis > timeoutMillis) {
                 connection.close(false, "unused for " + timeoutMillis + " ms");
             }
         }
+    }
+
+    /** Returns how often a connection to {@code peer} must be used so that its other end does not close it as idle. */
+    static long getRenewalMillis(Peer peer, boolean selfMetered) {
+        return (isCheapToReopen(peer, selfMetered) ? LAN_IDLE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS) * 2 / 3;
+    }
+
+    private static boolean isCheapToReopen(Peer peer, boolean selfMetered) {
+        return !peer.isOverWan() && !peer.isMetered() && !selfMetered;
     }
 
     /** Pings the connection that has been silent for longest, among those that have exceeded their permitted silence. */

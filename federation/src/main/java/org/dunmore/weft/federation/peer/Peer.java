@@ -46,6 +46,9 @@ public final class Peer {
     int dialCount;
     int failureCount;
 
+    /** Selects the address of the next dial: the one that last answered, or the next after each failure. */
+    int addressIndex;
+
     /** Whether TCP connected but TLS did not, as with a paused process. Then only TLS shows that it is back. */
     boolean handshakeFailed;
 
@@ -297,6 +300,7 @@ public final class Peer {
 
     void recordFailure(long attemptStartMillis, long wallMillis) {
         lastFailedAttemptMillis = Math.max(lastFailedAttemptMillis, attemptStartMillis);
+        addressIndex++;
         if (failureCount++ == 0) {
             soleContact = false;
             path.recordOutage();

@@ -68,6 +68,7 @@ public final class PeerManager {
     private final UplinkMonitor uplink;
     private final ConnectionPlanner planner;
     private final Seeds seeds;
+    private final DirectoryLinks directoryLinks;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
     private final FairQueue inboundQueue = new FairQueue();
     private final FairQueue outboundQueue = new FairQueue();
@@ -94,7 +95,8 @@ public final class PeerManager {
                 uplink,
                 new PlannerListener());
         dialer = planner.getDialer();
-        seeds = new Seeds(context, planner, connections.values());
+        seeds = new Seeds(context, planner, connections.values(), directory.getPeers());
+        directoryLinks = new DirectoryLinks(context, directory, gossip, planner, uplink, seeds, connections.values());
         heartbeatAlarm = new Alarm(scheduler, this::runUpkeep);
         heartbeatAlarm.wakeAfter(Heartbeats.INTERVAL_MILLIS);
     }
@@ -244,7 +246,7 @@ public final class PeerManager {
             cost += switch (message) {
                 case Ping _, Pong _, Unknown _ -> 0;
                 case Hello hello -> handleHello(connection, hello);
-                case DirectoryDigest digest -> directory.handleDigest(connection, digest);
+                case DirectoryDigest digest -> gossip.handleDigest(connection, digest);
                 case DirectorySummary summary -> directory.handleSummary(connection, summary);
                 case DirectoryRecords records -> directory.handleRecords(records);
                 default -> listener.onMessage(connection, message);
@@ -273,9 +275,13 @@ public final class PeerManager {
         return seeds.isFirstDialPending();
     }
 
-    /** Connects to the seeds, which may have a descriptor that this server lacks. */
-    public void requestDirectory() {
+    /**
+     * Connects to the seeds, which may have a descriptor that this server lacks. Returns whether a seed that may be
+     * reachable is not connected yet.
+     */
+    public boolean requestDirectory() {
         seeds.requestConnections();
+        return seeds.hasReachableUnconnectedSeed();
     }
 
     private void addConnection(long connectionId, ServerCertificate certificate, boolean outbound) {
@@ -325,7 +331,10 @@ public final class PeerManager {
             seeds.requestConnections();
         }
         gossip.sendChangedDigests();
-        heartbeats.sendHeartbeat();
+        // A renewal demands a response, as a ping does.
+        if (!directoryLinks.renewLinks() || !context.settings().metered()) {
+            heartbeats.sendHeartbeat();
+        }
         if (scheduler.getNow() - listener.getLastAppendMillis() < Heartbeats.INTERVAL_MILLIS && !isHealing()) {
             heartbeats.checkRoute();
         }

@@ -8,11 +8,17 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Requests connections to the configured seed addresses: once after a start, and again while the directory may be
+ * Requests connections to the configured seed addresses: after a start, periodically, and while the directory may be
  * incomplete. Any descriptor can list a seed's address, so only a dial of that address shows which server the seed is.
  */
 final class Seeds {
     private static final long POLL_MILLIS = 1000;
+
+    private static final long MIN_REFRESH_INTERVAL_MILLIS = 900_000;
+    /** Limits the refreshes of all servers to about 900 bit/s at each seed. */
+    private static final long REFRESH_MILLIS_PER_SERVER = 30_000;
+
+    private static final int METERED_REFRESH_FACTOR = 32;
 
     private static final class Seed {
         final String address;
@@ -32,11 +38,13 @@ final class Seeds {
     private final NodeContext context;
     private final ConnectionPlanner planner;
     private final Collection<Connection> connections;
+    private final Collection<Peer> peers;
     private final List<Seed> seeds;
     private final Alarm alarm;
 
-    /** {@code connections} is a view of the open connections. */
-    Seeds(NodeContext context, ConnectionPlanner planner, Collection<Connection> connections) {
+    /** {@code connections} and {@code peers} are views of the open connections and of all peers. */
+    Seeds(NodeContext context, ConnectionPlanner planner, Collection<Connection> connections, Collection<Peer> peers) {
+        this.peers = peers;
         this.context = context;
         this.planner = planner;
         this.connections = connections;
@@ -48,6 +56,7 @@ final class Seeds {
                 .toList();
         alarm = new Alarm(context.scheduler(), this::renewRequests);
         alarm.wakeNow();
+        scheduleRefresh(context.scheduler().getNow(), 1 + context.scheduler().drawFraction());
     }
 
     /** Requests one more connection to each seed that has none. */
@@ -72,6 +81,29 @@ final class Seeds {
         return seeds.stream()
                 .anyMatch(seed -> seed.peer.isSeedPlaceholder()
                         && seed.peer.getLastFailedAttemptMillis() == Scheduler.DISTANT_PAST);
+    }
+
+    /** Returns whether a requested seed has neither connected nor failed. */
+    boolean hasReachableUnconnectedSeed() {
+        return seeds.stream().anyMatch(seed -> seed.needed && !seed.peer.isConnected() && !seed.peer.hasFailed());
+    }
+
+    /**
+     * Compares the directory with the seeds' once {@code intervalFactor} intervals have passed since {@code lastMillis},
+     * in case all connected peers withhold a record. The interval grows while the directory does.
+     */
+    private void scheduleRefresh(long lastMillis, double intervalFactor) {
+        Scheduler scheduler = context.scheduler();
+        boolean metered = context.settings().metered() || seeds.stream().anyMatch(seed -> seed.peer.isMetered());
+        long intervalMillis = Math.max(MIN_REFRESH_INTERVAL_MILLIS, REFRESH_MILLIS_PER_SERVER * peers.size())
+                * (metered ? METERED_REFRESH_FACTOR : 1);
+        long dueMillis = lastMillis + (long) (intervalFactor * intervalMillis);
+        if (scheduler.getNow() < dueMillis) {
+            scheduler.scheduleAction(dueMillis, () -> scheduleRefresh(lastMillis, intervalFactor));
+        } else {
+            requestConnections();
+            scheduleRefresh(scheduler.getNow(), intervalFactor);
+        }
     }
 
     private void renewRequests() {

@@ -40,6 +40,7 @@ public final class SimulatedServer {
     private boolean metered;
     private boolean behindNat;
     private List<String> claimedAddresses = List.of();
+    private List<String> deadAddresses = List.of();
     private boolean powered = true;
     private long clockSkewMillis;
     private int syncMillis = 2;
@@ -77,6 +78,11 @@ public final class SimulatedServer {
     /** Lists the address of {@code other} in this server's descriptor too, from the next start on. */
     public void claimAddress(SimulatedServer other) {
         claimedAddresses = List.of(other.getAddress());
+    }
+
+    /** Lists addresses that no server has before this server's own, from the next start on. */
+    public void setDeadAddresses(List<String> addresses) {
+        deadAddresses = addresses;
     }
 
     public void setMetered(boolean metered) {
@@ -157,7 +163,8 @@ public final class SimulatedServer {
         NodeSettings settings = new NodeSettings(
                 behindNat
                         ? List.of()
-                        : Stream.concat(Stream.of(getAddress()), claimedAddresses.stream())
+                        : Stream.of(deadAddresses, List.of(getAddress()), claimedAddresses)
+                                .flatMap(List::stream)
                                 .toList(),
                 site,
                 metered,

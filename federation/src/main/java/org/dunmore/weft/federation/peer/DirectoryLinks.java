@@ -1,0 +1,164 @@
+package org.dunmore.weft.federation.peer;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the graph of connections connected, so that directory records reach servers that share no room with their
+ * source (docs/connections.md#directory-links). Every server stays connected to servers that rank above it.
+ */
+final class DirectoryLinks {
+    /** Two, so that no single server, such as one with a stolen key, can withhold a record. */
+    private static final int LINK_COUNT = 2;
+
+    private static final int METERED_LINK_COUNT = 1;
+
+    /** After a start, the connections to the seeds stay open for longer than this. */
+    private static final long START_DELAY_MILLIS = 30_000;
+
+    private static final long POLL_MILLIS = 1000;
+    /** The least time between two dials of peers that have already failed. */
+    private static final long RETRY_INTERVAL_MILLIS = 10_000;
+
+    private static final long METERED_RETRY_INTERVAL_MILLIS = 120_000;
+
+    // Handshakes cost at most 400 bit/s, or 27 bit/s if metered, also if a peer closes each link.
+    private static final double HANDSHAKES_PER_SECOND = 1.0 / 60;
+    private static final double METERED_HANDSHAKES_PER_SECOND = 1.0 / 900;
+    private static final int HANDSHAKE_BURST = 4;
+
+    /** The least time between two requests to the seeds because no server of a higher rank is reachable. */
+    private static final long SEED_FALLBACK_INTERVAL_MILLIS = 300_000;
+
+    private static final long METERED_SEED_FALLBACK_INTERVAL_MILLIS = 3_600_000;
+
+    /** Lower values rank higher. */
+    private static final Comparator<Peer> RANK_ORDER = Comparator.comparing(
+                    (Peer peer) -> peer.getAddresses().isEmpty())
+            .thenComparing(Peer::isMetered)
+            .thenComparingLong(Peer::getNameHash);
+
+    private final Scheduler scheduler;
+    private final boolean metered;
+    private final Peer self;
+    private final Directory directory;
+    private final DirectoryGossip gossip;
+    private final ConnectionPlanner planner;
+    private final UplinkMonitor uplink;
+    private final Seeds seeds;
+    private final Collection<Connection> connections;
+    private final TokenBucket handshakes;
+    private final Alarm alarm;
+    private final long firstDialMillis;
+
+    /** The connections that this server opened for the directory, and when each was last renewed. */
+    private final Map<Connection, Long> renewedMillis = new LinkedHashMap<>();
+
+    private @Nullable Peer target;
+    private long targetSinceMillis;
+    private long nextRetryMillis = Scheduler.DISTANT_PAST;
+    private long nextSeedFallbackMillis = Scheduler.DISTANT_PAST;
+
+    /** {@code connections} is a view of the open connections. */
+    DirectoryLinks(
+            NodeContext context,
+            Directory directory,
+            DirectoryGossip gossip,
+            ConnectionPlanner planner,
+            UplinkMonitor uplink,
+            Seeds seeds,
+            Collection<Connection> connections) {
+        scheduler = context.scheduler();
+        metered = context.settings().metered();
+        self = directory.getPeer(context.getServerName());
+        this.directory = directory;
+        this.gossip = gossip;
+        this.planner = planner;
+        this.uplink = uplink;
+        this.seeds = seeds;
+        this.connections = connections;
+        handshakes = new TokenBucket(metered ? METERED_HANDSHAKES_PER_SECOND : HANDSHAKES_PER_SECOND, HANDSHAKE_BURST);
+        alarm = new Alarm(scheduler, this::requestLink);
+        firstDialMillis = scheduler.getNow() + START_DELAY_MILLIS;
+    }
+
+    /** Keeps both ends from closing the links as idle, and replaces lost ones. Returns whether it sent a frame. */
+    boolean renewLinks() {
+        long now = scheduler.getNow();
+        requestLink();
+        renewedMillis.keySet().removeIf(connection -> !connection.isOpen());
+        boolean sent = false;
+        for (Map.Entry<Connection, Long> link : renewedMillis.entrySet()) {
+            Connection connection = link.getKey();
+            connection.markUsed();
+            if (now - link.getValue() >= Heartbeats.getRenewalMillis(connection.getPeer(), metered)) {
+                link.setValue(now);
+                gossip.sendDigest(connection);
+                sent = true;
+            }
+        }
+        return sent;
+    }
+
+    private void requestLink() {
+        long now = scheduler.getNow();
+        if (target != null && target.connection != null) {
+            handshakes.spendTokens(now, 1);
+            renewedMillis.put(target.connection, now);
+            target = null;
+        }
+        long linkCount = connections.stream()
+                .filter(connection -> ranksAboveSelf(connection.getPeer()))
+                .count();
+        // A server without an address stays connected to its home relays and to a seed.
+        if (linkCount >= (metered ? METERED_LINK_COUNT : LINK_COUNT)
+                || self.getAddresses().isEmpty()) {
+            target = null;
+            return;
+        }
+        if (target != null && target.getLastFailedAttemptMillis() >= targetSinceMillis) {
+            target = null;
+            nextRetryMillis = now + (metered ? METERED_RETRY_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS);
+            if (linkCount == 0 && now >= nextSeedFallbackMillis) {
+                // The other servers may have new addresses, or a firewall may admit only the seeds.
+                seeds.requestConnections();
+                nextSeedFallbackMillis =
+                        now + (metered ? METERED_SEED_FALLBACK_INTERVAL_MILLIS : SEED_FALLBACK_INTERVAL_MILLIS);
+            }
+        }
+        if (target == null && now >= firstDialMillis && handshakes.getAvailableMillis(now) <= now) {
+            target = findCandidate(now);
+            targetSinceMillis = now;
+        }
+        if (target != null && !(target.isOverWan() && uplink.isHealing(now))) {
+            planner.requestConnection(target, DialPriority.LAZY);
+            alarm.wakeAfter(POLL_MILLIS);
+        }
+    }
+
+    /** Each server has its own order, so the links form a shallow tree without a hub. */
+    private @Nullable Peer findCandidate(long now) {
+        return directory.getPeers().stream()
+                .filter(peer -> !peer.isConnected() && ranksAboveSelf(peer))
+                .filter(peer -> peer.descriptor != null && directory.isCurrent(peer.descriptor.certificate()))
+                .filter(peer -> !peer.isOnProbation(now) && (!peer.hasFailed() || now >= nextRetryMillis))
+                .min(Comparator.comparingLong(
+                                (Peer peer) -> peer.hasFailed() ? peer.getLastFailedAttemptMillis() : Long.MIN_VALUE)
+                        .thenComparing(Peer::isMetered)
+                        .thenComparing(Peer::isShared)
+                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() - self.getNameHash())))
+                .orElse(null);
+    }
+
+    private boolean ranksAboveSelf(Peer peer) {
+        return RANK_ORDER.compare(peer, self) < 0;
+    }
+}
