@@ -333,9 +333,11 @@ public final class MemberEventDelivery {
             entry.current = member != null && member.getPosition() == entry.position && entry.isOwn();
             unknownUserEntries.remove(entry);
             if (membership != Membership.INVITE) {
-                if (membership == Membership.JOIN || directory.findPeer(entry.serverName) == null) {
+                if (membership == Membership.JOIN) {
                     removeEntry(entry);
                 } else {
+                    // A server that the directory lacks may have the invite too: from a bundle, or from before a
+                    // restore.
                     entry.startDelivery(Action.WITHDRAW, priority);
                 }
             } else if (entry.progress == Progress.OUTDATED) {

@@ -9,6 +9,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.wire.Head;
@@ -57,21 +58,52 @@ public final class OfflinePackExport {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
             return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
         }
-        int removalPosition = Math.max(
-                rights.findRemovalPosition(serverName),
-                replica.getLocalRoom().rights().getGrantedPosition(serverName));
-        if (removalPosition < 0
-                || removalPosition >= replica.getLocalRoom().sendLimit().getSendableLength()) {
+        LocalRoom local = replica.getLocalRoom();
+        int[] removalPositions = IntStream.of(local.rights()
+                        .listRemovalPositions(
+                                serverName, findUnknownRemoval(room, serverName, peerHeads, heldPositions)))
+                .filter(position -> position < local.sendLimit().getSendableLength())
+                .toArray();
+        if (removalPositions.length == 0) {
             return null;
         }
         EventSet held = computeHeldEvents(room, peerHeads, heldPositions);
-        StoredEvent removal = room.getEvent(removalPosition);
-        EventSet past = EventSet.computeCausalPast(room, removalPosition);
-        OfflinePackExport export = new OfflinePackExport(replica, held, List.of(createHead(room, removal, true)), past);
-        if (held.contains(removal) || !past.isProvableTo(held)) {
+        List<StoredEvent> removals =
+                IntStream.of(removalPositions).mapToObj(room::getEvent).toList();
+        EventSet past = local.rights().computeProvablePast(removalPositions, held);
+        OfflinePackExport export = new OfflinePackExport(
+                replica,
+                held,
+                removals.stream().map(event -> createHead(room, event, true)).toList(),
+                past);
+        if (past == null || removals.stream().allMatch(held::contains)) {
             export.cursor = export.limit;
         }
         return export;
+    }
+
+    /**
+     * Searches as a link does from announced tips. The recipient's own events always count, since a bundle of the whole
+     * history, or one for a server that has lost its disk, assumes no others.
+     */
+    private static int findUnknownRemoval(Room room, String serverName, List<Head> peerHeads, int[] heldPositions) {
+        int[] authoredPositions = room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(serverName))
+                .mapToInt(origin -> origin.getLatestBranch().getHeadPosition())
+                .toArray();
+        if (authoredPositions.length == 0) {
+            return -1;
+        }
+        IntStream headPositions = peerHeads.stream()
+                .mapToInt(head -> room.findPosition(head.id()))
+                .filter(position -> position >= 0);
+        return Removals.findUnknownRemoval(
+                room,
+                serverName,
+                Stream.of(IntStream.of(authoredPositions), IntStream.of(heldPositions), headPositions)
+                        .flatMapToInt(positions -> positions)
+                        .distinct()
+                        .toArray());
     }
 
     /** Returns what the recipient holds once it has imported every pack. */

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Pack;
@@ -255,22 +254,11 @@ final class OutboundStream implements Connection.StreamWorker {
         int[] formerPositions = removalPositions;
         removalPositions = mayRead || !request.joiningUser().isEmpty()
                 ? new int[0]
-                : IntStream.concat(
-                                room.getServers().streamRemovalPositions(serverName),
-                                IntStream.of(rights.getGrantedPosition(serverName), noticePosition))
-                        .filter(position -> position >= 0)
-                        .distinct()
-                        .sorted()
-                        .toArray();
+                : rights.listRemovalPositions(serverName, noticePosition);
         boolean removalChanged = !Arrays.equals(removalPositions, formerPositions);
         long cost = mayRead ? 0 : 1000;
         if (removalChanged) {
-            // This server may hold signatures only on events after a removal. The one that wrote it holds them all.
-            int[] provablePositions = IntStream.of(removalPositions)
-                    .filter(position ->
-                            EventSet.computeCausalPast(room, position).isProvableTo(holdings.getEvents()))
-                    .toArray();
-            removalPast = provablePositions.length == 0 ? null : EventSet.computeCausalPast(room, provablePositions);
+            removalPast = rights.computeProvablePast(removalPositions, holdings.getEvents());
             cost += (long) removalPositions.length * room.getLength() / 5;
             connection.chargeOverhead(cost, "history after its removal");
         }

@@ -7,8 +7,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Removals;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.state.RoomState;
@@ -139,12 +142,31 @@ final class ReadRights {
         version++;
     }
 
-    /** Returns the position of the event whose past {@link #grantPast} has opened to {@code serverName}, or -1. */
-    int getGrantedPosition(String serverName) {
-        return grantedPositions.getOrDefault(serverName, -1);
+    /**
+     * Returns, ascending, the positions of the events that {@code serverName} may read with their past although it is
+     * not joined, on a link or in a bundle.
+     *
+     * @param unknownRemovalPosition the result of {@link Removals#findUnknownRemoval} for what that server holds, or -1
+     */
+    int[] listRemovalPositions(String serverName, int unknownRemovalPosition) {
+        return IntStream.concat(
+                        room.getServers().streamRemovalPositions(serverName),
+                        IntStream.of(grantedPositions.getOrDefault(serverName, -1), unknownRemovalPosition))
+                .filter(position -> position >= 0)
+                .distinct()
+                .sorted()
+                .toArray();
     }
 
-    int findRemovalPosition(String serverName) {
-        return room.getServers().findRemovalPosition(serverName);
+    /**
+     * Returns the past of those {@code positions} that can be proven to a server that holds {@code held}, or null. This
+     * server may hold signatures only on events after a removal. The one that wrote it holds them all.
+     */
+    @Nullable
+    EventSet computeProvablePast(int[] positions, EventSet held) {
+        int[] provablePositions = IntStream.of(positions)
+                .filter(position -> EventSet.computeCausalPast(room, position).isProvableTo(held))
+                .toArray();
+        return provablePositions.length == 0 ? null : EventSet.computeCausalPast(room, provablePositions);
     }
 }
