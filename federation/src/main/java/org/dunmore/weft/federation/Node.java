@@ -49,6 +49,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomComparison;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.reconcile.UnprovenErasures;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
@@ -96,6 +97,7 @@ public final class Node implements Protocol, RoomGateway {
     private final Offers offers;
     private final OriginProbes originProbes;
     private final RemovalSearch removalSearch;
+    private final RoomComparison roomComparison;
     private final RoomRecovery recovery;
     private final Bundles bundles;
     private @Nullable MediaService media;
@@ -140,6 +142,7 @@ public final class Node implements Protocol, RoomGateway {
         offers = new Offers(context);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
+        roomComparison = new RoomComparison(context, peers, replicator);
         bundles = new Bundles(
                 context,
                 peers.getDirectory(),
@@ -465,6 +468,7 @@ public final class Node implements Protocol, RoomGateway {
                 case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);
                 case Invite invite -> inviteInbox.handleInvite(connection, invite);
+                case Message.RoomDigests digests -> roomComparison.handleDigests(connection, digests);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
                 case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
                 case Message.InviteRedaction redaction -> inviteInbox.handleRedaction(connection, redaction.invite());

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 
@@ -15,7 +16,8 @@ public interface Protocol {
     String APPLICATION_PROTOCOL = "weft/3";
 
     /** The optional features that this version names to its peers. */
-    List<String> FEATURES = List.of(MediaMessage.FEATURE, ProofListRequest.FEATURE, InviteRedaction.FEATURE);
+    List<String> FEATURES = List.of(
+            MediaMessage.FEATURE, ProofListRequest.FEATURE, InviteRedaction.FEATURE, Message.RoomDigests.FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

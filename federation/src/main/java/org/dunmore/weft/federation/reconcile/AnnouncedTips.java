@@ -58,6 +58,15 @@ final class AnnouncedTips {
         return awaitedTips.isEmpty() && newerTips.isEmpty() && newerOffer.isEmpty();
     }
 
+    /** Stops waiting for all but the last announcement, which the peer will not repeat while the room is silent. */
+    void retainLastTips(long now) {
+        List<EventId> tips = lastTips;
+        clear();
+        lastTips = tips;
+        newerTips = tips;
+        newerSinceMillis = now;
+    }
+
     void clear() {
         lastTips = List.of();
         newerOffer = List.of();

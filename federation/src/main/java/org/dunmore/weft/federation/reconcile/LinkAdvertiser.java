@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RequestLimit;
 import org.dunmore.weft.federation.fetch.FetchTarget;
@@ -31,6 +30,10 @@ final class LinkAdvertiser {
     private static final long MIN_LAZY_INTERVAL_MILLIS = 1000;
     private static final long MAX_LAZY_INTERVAL_MILLIS = 5000;
     private static final long SLOW_INTERVAL_MILLIS = 20_000;
+    private static final long DISK_POLL_MILLIS = 50;
+
+    /** A room that always has an unsynced own event announces the tips of its last sync after this time. */
+    private static final long MAX_DISK_WAIT_MILLIS = 250;
 
     /** Less than the time for which an audit's connection stays open. */
     private static final long MAX_INTERVAL_MILLIS = 100_000;
@@ -59,8 +62,12 @@ final class LinkAdvertiser {
     /** The log's length at the last announcement on a lazy or eager link. Only those state a large gap's size. */
     private int linkedLength;
 
+    /** The room's state frontier at the last announcement of all tips, or -1 if the next one must not be omitted. */
+    private int announcedFrontier = -1;
+
     private boolean announcedAllTips;
     private long postponedUntilMillis;
+    private long diskWaitEndMillis = Scheduler.NEVER;
 
     /** Until then, many tips would exceed the peer's {@link RequestLimit}. Like that limit, it outlasts a connection. */
     private long nextFullListMillis = Scheduler.DISTANT_PAST;
@@ -202,11 +209,22 @@ final class LinkAdvertiser {
         if (now < dueMillis) {
             return dueMillis;
         }
+        List<EventId> tips = local.sendLimit().listSendableTips();
         boolean largeGrowth = hasLargeGrowth();
+        if (!local.sendLimit().isLogSendable()) {
+            // A peer would regard an announced event that cannot be sent yet as withheld.
+            diskWaitEndMillis = Math.min(diskWaitEndMillis, now + MAX_DISK_WAIT_MILLIS);
+            if (now < diskWaitEndMillis || tips.isEmpty()) {
+                return now + DISK_POLL_MILLIS;
+            }
+        }
+        diskWaitEndMillis = Scheduler.NEVER;
         if (!largeGrowth
-                && lastAnnounceMillis != Scheduler.DISTANT_PAST
-                && link.announcedTips.containsTips(listTips())) {
-            // The peer has announced every tip of this server, so it lacks nothing.
+                && announcedFrontier == room.getCurrentFrontier()
+                && local.sendLimit().isLogSendable()
+                && link.announcedTips.containsTips(tips)) {
+            // The peer has announced every tip of this server, so it lacks nothing. It needs the tips only after a
+            // change of state, to tell this server if a later resolution drops its join.
             announcedAllTips = true;
             recordAnnouncedLength();
             return Scheduler.NEVER;
@@ -224,11 +242,13 @@ final class LinkAdvertiser {
     private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {
         Room room = local.room();
         int growth = room.getLength() - announcedLength;
-        List<EventId> tips = new ArrayList<>(listTips());
+        List<EventId> tips = new ArrayList<>(local.sendLimit().listSendableTips());
         // While events arrive, the oldest tips show a withheld chain and the newest depend on almost everything else.
         boolean busy = growth > 0 && lastAnnounceMillis != Scheduler.DISTANT_PAST;
         int maxCount = busy || now < nextFullListMillis ? BUSY_TIP_COUNT : Announce.MAX_TIPS;
-        announcedAllTips = tips.size() <= maxCount || maxCount == Announce.MAX_TIPS;
+        announcedAllTips =
+                local.sendLimit().isLogSendable() && (tips.size() <= maxCount || maxCount == Announce.MAX_TIPS);
+        announcedFrontier = announcedAllTips ? room.getCurrentFrontier() : -1;
         if (tips.size() > maxCount) {
             tips.subList(maxCount / 2, tips.size() - maxCount / 2).clear();
         }
@@ -255,10 +275,10 @@ final class LinkAdvertiser {
         linkedLength = link.getMode() == LinkMode.NONE ? linkedLength : length;
     }
 
-    private List<EventId> listTips() {
-        return local.room().getChains().getTips().stream()
-                .map(Branch::getHeadId)
-                .toList();
+    /** Has the tips announced again after the link's usual interval, because the peer may have discarded them. */
+    void repeatAnnouncement() {
+        announcedAllTips = false;
+        announcedFrontier = -1;
     }
 
     /** Forgets what was sent, so that it is sent again. */
@@ -267,7 +287,7 @@ final class LinkAdvertiser {
         sentPresence = Set.of();
         sentExpectedLength = 0;
         announcedGrowth = 0;
-        announcedAllTips = false;
+        repeatAnnouncement();
         lastAnnounceMillis = Scheduler.DISTANT_PAST;
     }
 }

@@ -266,7 +266,7 @@ final class RoomFetcher implements Subscription.Listener {
                 > periodCount * link.getPeer().getPeriodMillis()) {
             subscription.resynchronizeStream("announced events that it did not deliver");
             if (link.getState().isSuspended()) {
-                link.getState().announcedTips.clear();
+                link.getState().announcedTips.retainLastTips(now);
             }
         }
     }

@@ -79,6 +79,11 @@ public final class RoomLink {
         advertiser.setPresence(memberHashes);
     }
 
+    void repeatAnnouncement() {
+        advertiser.repeatAnnouncement();
+        timer.wakeSoon();
+    }
+
     /** Ends the link of an empty room. A peer that counts this server as a member then repeats what it has announced. */
     void discardLink() {
         closeStreams();

@@ -57,6 +57,12 @@ public sealed interface Message {
         public static final int MAX_HASHES = 32_768;
     }
 
+    /** For each bucket of room IDs, a digest of the tips of the silent rooms that the sender regards as shared. */
+    record RoomDigests(List<Integer> digests) implements Message {
+        public static final String FEATURE = "room-digests";
+        public static final int BUCKET_COUNT = 16;
+    }
+
     /** Encoded descriptors and revocations. */
     record DirectoryRecords(List<byte[]> records) implements Message {
         public static final int MAX_RECORDS = 128;

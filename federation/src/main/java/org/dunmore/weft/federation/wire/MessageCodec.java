@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.wire;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -94,6 +95,7 @@ public final class MessageCodec {
             }
             case Query m -> out.writeByte(8).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case Response m -> out.writeByte(9).writeVarint(m.requestId()).writeSizedBytes(m.payload());
+            case Message.RoomDigests m -> m.digests().forEach(out.writeByte(11)::writeInt);
             case TransactionTags m -> writeEnum(m.action(), out.writeByte(12).writeSizedBytes(m.tags()));
             case RoomListRequest m -> out.writeByte(13).writeVarint(m.cursor());
             case RoomList m ->
@@ -228,6 +230,10 @@ public final class MessageCodec {
             case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));
+            case 11 ->
+                new Message.RoomDigests(Stream.generate(in::readInt)
+                        .limit(Message.RoomDigests.BUCKET_COUNT)
+                        .toList());
             case 12 -> {
                 byte[] tags = in.readSizedBytes(TransactionTags.MAX_BYTES, "length of tags");
                 yield new TransactionTags(readEnum(TagAction.values(), in), tags);

@@ -64,6 +64,8 @@ class MessageCodecTest {
             new DirectoryDigest(-5, 400),
             new DirectorySummary(List.of(1L, -1L)),
             new DirectoryRecords(List.of(bytes)),
+            new Message.RoomDigests(
+                    random.ints(Message.RoomDigests.BUCKET_COUNT).boxed().toList()),
             new PackChunk(1, 2, 40, 8, bytes),
             new StreamStatus(3, Status.FORBIDDEN),
             new StreamStatus(3, Status.UNKNOWN_ROOM, List.of("north.test", "south.test")),

@@ -33,15 +33,16 @@ class HonestSourceTest {
 
     @Test
     void attemptsDuringARemovalDoNotCountAfterARejoin() {
-        Fixture fixture = Fixture.createFixture(2);
-        Simulation simulation = fixture.simulation();
+        Simulation simulation = new Simulation(1, 2);
+        FrameFilter filter = new FrameFilter(simulation.getServer(1));
+        Fixture fixture = Fixture.createFixture(simulation, 2);
         AtomicInteger requestCount = countMessages(fixture, 1, Message.HeadsRequest.class);
         simulation.repeatAction(
                 100,
                 () -> assertThat(fixture.getServer(1).getNode().getSuspensions())
                         .isEmpty());
 
-        announceUnsyncedEvent(fixture);
+        announceUndeliveredEvent(fixture, filter);
         simulation.awaitResult(fixture.getUser(1).leaveRoom(fixture.roomId()));
         awaitCount(simulation, requestCount, 3);
         simulation.awaitResult(fixture.getUser(1).setMembership(fixture.roomId(), fixture.getUser(1), "join"));
@@ -49,10 +50,10 @@ class HonestSourceTest {
         awaitCount(simulation, requestCount, 4);
     }
 
-    /** Lets server 0 announce an event that it cannot send for at least 50 s. */
-    private static void announceUnsyncedEvent(Fixture fixture) {
+    /** Lets server 0 announce an event whose packs {@code filter} discards. */
+    private static void announceUndeliveredEvent(Fixture fixture, FrameFilter filter) {
         fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
-        fixture.getServer(0).setSyncMillis(100_000);
+        filter.discardMessages(Message.PackChunk.class::isInstance);
         var _ = fixture.getUser(0).sendMessage(fixture.roomId());
         awaitCount(fixture.simulation(), countMessages(fixture, 0, Message.Announce.class), 1);
     }
