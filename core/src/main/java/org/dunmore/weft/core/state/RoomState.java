@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
@@ -79,6 +80,17 @@ public final class RoomState {
     public String getJoinRule() {
         return StateEvent.getJoinRule(getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX))
                 .getJsonValue();
+    }
+
+    /** Returns whether this state would authorize {@code event} if its sender were joined. */
+    public boolean permitsIfJoined(StateEvent event) {
+        return AuthRules.findStateViolation(
+                        event.change,
+                        getPowerLevels(),
+                        StateEvent.getJoinRule(getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX)),
+                        Membership.JOIN,
+                        getMembership(event.change.target()))
+                == null;
     }
 
     /** Visits every event, in the order in which this server first saw their keys. */

@@ -108,6 +108,11 @@ public final class StateEvent {
         return frontierBefore;
     }
 
+    /** Returns the frontier that consists of this event. */
+    public int getFrontierAfter() {
+        return FrontierTable.getSingleton(index);
+    }
+
     /** Returns the event with the same type and state key in the state before this event. */
     public @Nullable StateEvent getReplacedEvent() {
         return replaced;

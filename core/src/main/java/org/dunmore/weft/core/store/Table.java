@@ -39,6 +39,7 @@ public enum Table {
     STATE_EVENTS(0x20),
     STATE_DELTAS(0x21),
     LEVEL_TABLES(0x22),
+    REPAIR_BASELINES(0x23),
 
     // View: 0x30-0x3F
     REDACTIONS(0x30),

@@ -191,7 +191,7 @@ public final class RightRevocations {
                 || (event.getMembership() == Membership.LEAVE && isJoinOrInvite(event.getReplacedEvent()));
     }
 
-    private static boolean isJoinOrInvite(@Nullable StateEvent event) {
+    static boolean isJoinOrInvite(@Nullable StateEvent event) {
         return event != null
                 && (event.getMembership() == Membership.JOIN || event.getMembership() == Membership.INVITE);
     }

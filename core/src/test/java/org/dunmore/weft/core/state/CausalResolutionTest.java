@@ -174,7 +174,7 @@ class CausalResolutionTest {
 
     @Test
     void ignoresEveryBackdatedChangeOfRemovedModerator() {
-        assertThat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 600))
+        assertThat(IntStream.range(0, Integer.getInteger("weft.state.seeds", 10_000))
                         .filter(seed -> !survivesAttack(new Random(seed))
                                 || !survivesAttackAfterPartialDemotion(new Random(seed))))
                 .as("failing seeds")

@@ -54,6 +54,7 @@ public final class TimelineApi {
                 .scheduleWithFixedDelay(
                         services.pageCache()::clear, PAGE_CACHE_MILLIS, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
         AutoSealer.startPolling(context, services.views());
+        RevocationRepairer.startRepairs(context, views);
         BackgroundIndexer.startIndexing(context, services);
         SearchIndexer.startIndexing(context);
         search = new SearchEndpoint(services, new BlockFilters(context.store()));

@@ -7,6 +7,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ final class TestServer implements TimeSource, CommitGate {
     final TestUserData userData = new TestUserData();
     final List<RoomGateway.RemoteInvite> remoteInvites = new ArrayList<>();
     RoomGateway.CatchUpState catchUpState = RoomGateway.CatchUpState.NONE;
+    int pendingEventCount;
     String acceptEncoding = "gzip, zstd";
     long wallMillis = 1_800_000_000_000L;
     final List<FakeOriginProbe> probes = new ArrayList<>();
@@ -187,6 +189,7 @@ final class TestServer implements TimeSource, CommitGate {
                     case "getCatchUpState" -> catchUpState;
                     case "getInvites" -> remoteInvites;
                     case "getRecovery" -> new FinishedRecovery();
+                    case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
                     case "prepareSend" -> awaitDurable();
                     case "createProbe" -> {
                         probes.add(new FakeOriginProbe());

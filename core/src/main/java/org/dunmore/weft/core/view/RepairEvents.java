@@ -1,0 +1,52 @@
+package org.dunmore.weft.core.view;
+
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The content property that marks the events of the {@link RepairPolicy}. */
+final class RepairEvents {
+    private static final String MARKER = "org.dunmore.weft.repair";
+    private static final String REVOCATION = "revocation";
+
+    /** Clients copy unknown properties when they edit the power levels. A copied marker names the wrong event here. */
+    private static final String REPLACES = "replaces";
+
+    private RepairEvents() {}
+
+    /** Returns an event with {@code content} and the sender and key of {@code revocation}, which replaces {@code current}. */
+    static EventBody createBody(StateEvent revocation, @Nullable StateEvent current, ObjectNode content) {
+        content.putObject(MARKER).put(REVOCATION, formatId(revocation)).put(REPLACES, formatId(current));
+        return new EventBody(
+                revocation.getSender(),
+                revocation.getType(),
+                revocation.getStateKey(),
+                Json.MAPPER.writeValueAsBytes(content));
+    }
+
+    static boolean isRepair(Room room, StateEvent event) {
+        return findRevocationId(room, event) != null;
+    }
+
+    static boolean isRepairOf(Room room, StateEvent event, StateEvent revocation) {
+        return event.getSender().equals(revocation.getSender())
+                && formatId(revocation).equals(findRevocationId(room, event));
+    }
+
+    private static @Nullable String findRevocationId(Room room, StateEvent event) {
+        JsonNode marker = Contents.parseContent(
+                        room.getEvent(event.getPosition()).getBody())
+                .path(MARKER);
+        return formatId(event.getReplacedEvent()).equals(marker.path(REPLACES).stringValue(null))
+                ? marker.path(REVOCATION).stringValue(null)
+                : null;
+    }
+
+    private static String formatId(@Nullable StateEvent event) {
+        return event == null ? "" : event.getId().toString();
+    }
+}
