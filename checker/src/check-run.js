@@ -2,6 +2,7 @@ import { checkCausality } from "./check-causality.js";
 import { checkExports } from "./check-exports.js";
 import { checkFinalReads, findFinalReplicas } from "./check-final-reads.js";
 import { checkRenderings } from "./check-renderings.js";
+import { checkRepairs } from "./check-repairs.js";
 import { checkSends } from "./check-sends.js";
 import { checkTimelines } from "./check-timelines.js";
 import { DecoderPool } from "./decoder-pool.js";
@@ -45,6 +46,7 @@ async function runChecks(directory, pool, report) {
   for (const replicas of exported.replicas) checkCausality(replicas, report);
   const finalReplicas = findFinalReplicas(run, exported.replicas, report);
   const context = { run, report, ...exported, finalReplicas, lostStateKeys: new Set() };
+  checkRepairs(context);
   const missingLines = listRequiredLines(context);
   const table = await checkRenderings(context, pool);
   const confirmations = await checkSends(context);

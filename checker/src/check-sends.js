@@ -1,4 +1,5 @@
 // Compares what clients sent with what the exports hold.
+import { findRepairedId } from "./check-repairs.js";
 import { isSentContent } from "./client-content.js";
 import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
@@ -204,6 +205,8 @@ class SendChecker {
       if (event.sender === "" || !judgedOrigins.has(event.origin.name)) continue;
       // A join of set-up must not use up the unconfirmed send of a later, equal join.
       if (event.stateKey !== null && setup?.[event.index] === 1) continue;
+      // checkRepairs judges it.
+      if (event.stateKey !== null && event.isAccepted && findRepairedId(event.frontierAfter.events[0])) continue;
       const candidates = this.#unconfirmedSends.get(`${room.index} ${event.sender}`) ?? [];
       const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
       if (matchIndex >= 0) {

@@ -30,6 +30,8 @@ const PROMISES = Object.freeze({
   divergence: "P4",
   summary: "P6",
   final_state: "P6",
+  revocation_lost: "P6",
+  invalid_repair: "P5",
   history_order: "P6",
   redaction: "P6",
   seal: "P6",

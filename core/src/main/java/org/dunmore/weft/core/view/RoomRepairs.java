@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of the {@link RepairPolicy} for one room. It is derived from the state graph, and is not stored. */
 final class RoomRepairs {
-    private static final int MAX_UNDELAYED_REPAIRS = 3;
+    private static final int MAX_UNDELAYED_REPAIRS = 8;
     private static final long MIN_DELAY_MILLIS = 1000;
     private static final long MAX_DELAY_MILLIS = 600_000;
 
@@ -79,6 +79,10 @@ final class RoomRepairs {
     /** Examines the new state events, and returns whether {@link #pollRepair} may have a result. It resolves no state. */
     boolean scanEvents() {
         StateGraph graph = room.getStateGraph();
+        if (scannedCount == graph.getCommittedEventCount()) {
+            return needsEvaluation;
+        }
+        boolean isLinear = true;
         for (; scannedCount < graph.getCommittedEventCount(); scannedCount++) {
             StateEvent event = graph.getEvent(scannedCount);
             Key key = new Key(event.getType(), event.getStateKey());
@@ -90,11 +94,12 @@ final class RoomRepairs {
             if (kind != null && Identifiers.isUserOfServer(event.getSender(), serverName)) {
                 candidates.add(new Candidate(event, kind, eventsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1))));
             }
-            // An event that follows all others changes only its own key, and its sender has seen that key's value.
-            needsEvaluation |=
-                    !candidates.isEmpty() && (hasUnauthorizedRepair || event.getFrontierBefore() != scannedFrontier);
+            isLinear &= event.getFrontierBefore() == scannedFrontier;
             scannedFrontier = event.getFrontierAfter();
         }
+        // An event that follows all others changes only its own key, and its sender has seen that key's value.
+        needsEvaluation |= !candidates.isEmpty()
+                && (hasUnauthorizedRepair || !isLinear || room.getCurrentFrontier() != scannedFrontier);
         return needsEvaluation;
     }
 

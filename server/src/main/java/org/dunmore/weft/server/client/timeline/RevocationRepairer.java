@@ -1,8 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -14,6 +13,7 @@ import org.dunmore.weft.core.view.RepairPolicy;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,83 +24,106 @@ final class RevocationRepairer {
     /** How long a peer's mere claim of a backlog can postpone a repair. */
     private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
 
-    private static final int MAX_INITIAL_ROOMS_PER_POLL = 16;
+    /** The target has its rights until the repair, so a room that has not caught up is checked often. */
+    private static final long RETRY_MILLIS = 25;
+
+    /** The interval for a delayed repair, and in a large catch-up, where each check resolves the state. */
+    private static final long SLOW_RETRY_MILLIS = 1000;
+
+    private static final int MAX_INITIAL_ROOMS_PER_TASK = 16;
     private static final int MAX_REPAIRS_PER_TASK = 16;
-
-    private static final class PendingRoom {
-        final long startMillis;
-        boolean awaitsSendPermit;
-
-        PendingRoom(long startMillis) {
-            this.startMillis = startMillis;
-        }
-    }
 
     private final ServerContext context;
     private final RepairPolicy policy;
-    private final ArrayDeque<Room> initialRooms;
-    private final Map<Room, PendingRoom> pendingRooms = new LinkedHashMap<>();
+
+    /** The rooms that have a scheduled task or wait for permission to send, and the time since which each needs a poll. */
+    private final Map<Room, Long> startMillisByRoom = new HashMap<>();
 
     private RevocationRepairer(ServerContext context, ViewRegistry views) {
         this.context = context;
         policy = new RepairPolicy(context.store(), context.rooms(), views, RevocationRepairer::logObstacle);
-        initialRooms = new ArrayDeque<>(context.rooms().getRooms());
     }
 
     static void startRepairs(ServerContext context, ViewRegistry views) {
         RevocationRepairer repairer = new RevocationRepairer(context, views);
         context.rooms().addAppendListener(repairer::checkRoom);
-        var _ = context.eventLoop().scheduleWithFixedDelay(repairer::pollRooms, 1, 1, TimeUnit.SECONDS);
+        Iterator<Room> initialRooms = context.rooms().getRooms().iterator();
+        repairer.scheduleTask(SLOW_RETRY_MILLIS, () -> repairer.checkInitialRooms(initialRooms));
     }
 
-    /** The target has its rights until the repair, so only in a large catch-up does it wait for the next poll. */
+    private void checkInitialRooms(Iterator<Room> rooms) {
+        for (int count = 0; count < MAX_INITIAL_ROOMS_PER_TASK && rooms.hasNext(); count++) {
+            checkRoom(rooms.next());
+        }
+        if (rooms.hasNext()) {
+            scheduleTask(RETRY_MILLIS, () -> checkInitialRooms(rooms));
+        }
+    }
+
     private void checkRoom(Room room) {
-        if (policy.needsPoll(room) && !pendingRooms.containsKey(room)) {
-            pendingRooms.put(room, new PendingRoom(context.time().getMonotonicMillis()));
-            if (context.gateway().getCatchUpState() == RoomGateway.CatchUpState.NONE) {
-                var _ = context.eventLoop().schedule(() -> requestSendPermit(room), 0, TimeUnit.MILLISECONDS);
-            }
+        if (policy.needsPoll(room) && startMillisByRoom.putIfAbsent(room, getNowMillis()) == null) {
+            scheduleTask(0, () -> awaitCatchUp(room, getNowMillis()));
         }
     }
 
-    private void pollRooms() {
-        List.copyOf(pendingRooms.keySet()).forEach(this::requestSendPermit);
-        for (int count = 0; count < MAX_INITIAL_ROOMS_PER_POLL && !initialRooms.isEmpty(); count++) {
-            checkRoom(initialRooms.remove());
-        }
-    }
-
-    private void requestSendPermit(Room room) {
-        PendingRoom pending = pendingRooms.get(room);
-        if (pending != null && !pending.awaitsSendPermit && isReady(room, pending)) {
-            pending.awaitsSendPermit = true;
+    private void awaitCatchUp(Room room, long lastCheckMillis) {
+        if (hasLargeCatchUp() && getNowMillis() - lastCheckMillis < SLOW_RETRY_MILLIS) {
+            scheduleTask(RETRY_MILLIS, () -> awaitCatchUp(room, lastCheckMillis));
+        } else if (!isReady(room)) {
+            long nowMillis = getNowMillis();
+            scheduleTask(
+                    !hasTimedOut(room) || hasLargeCatchUp() ? RETRY_MILLIS : SLOW_RETRY_MILLIS,
+                    () -> awaitCatchUp(room, nowMillis));
+        } else {
             var _ = context.gateway()
                     .prepareSend(room.getId())
-                    .thenRun(() -> authorRepairs(room, pending))
-                    .exceptionally(error -> {
-                        LOG.error("cannot evaluate the repairs of {}", room.getId(), error);
-                        pendingRooms.remove(room);
-                        return null;
-                    });
+                    .thenApply(_ -> authorRepairs(room))
+                    .whenComplete((delayMillis, error) -> finishTask(room, delayMillis, error));
+        }
+    }
+
+    private void finishTask(Room room, @Nullable Long delayMillis, @Nullable Throwable error) {
+        if (error != null) {
+            LOG.error("cannot evaluate the repairs of {}", room.getId(), error);
+        }
+        if (delayMillis != null && policy.needsPoll(room)) {
+            scheduleTask(delayMillis, () -> awaitCatchUp(room, getNowMillis()));
+        } else {
+            startMillisByRoom.remove(room);
         }
     }
 
     /** The missing events of a backlog or a recovery may lift the revocation, or remove its sender. */
-    private boolean isReady(Room room, PendingRoom pending) {
+    private boolean isReady(Room room) {
         RoomGateway gateway = context.gateway();
         return context.commitGate().isStorageAvailable()
                 && !gateway.getRecovery().isRecovering(room.getId())
                 && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
-                        || (context.time().getMonotonicMillis() - pending.startMillis >= MAX_BACKLOG_WAIT_MILLIS
-                                && gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE));
+                        || (hasTimedOut(room) && !hasLargeCatchUp()));
     }
 
-    private void authorRepairs(Room room, PendingRoom pending) {
-        pending.awaitsSendPermit = false;
-        for (int count = 0; count < MAX_REPAIRS_PER_TASK && isReady(room, pending); count++) {
-            EventBody body = policy.pollRepair(room, context.time().getMonotonicMillis());
+    private boolean hasTimedOut(Room room) {
+        return getNowMillis() - startMillisByRoom.getOrDefault(room, getNowMillis()) >= MAX_BACKLOG_WAIT_MILLIS;
+    }
+
+    private boolean hasLargeCatchUp() {
+        return context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE;
+    }
+
+    private long getNowMillis() {
+        return context.time().getMonotonicMillis();
+    }
+
+    private void scheduleTask(long delayMillis, Runnable task) {
+        var _ = context.eventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the delay before the next call, in case the policy needs one. */
+    private long authorRepairs(Room room) {
+        for (int count = 0; count < MAX_REPAIRS_PER_TASK && isReady(room); count++) {
+            EventBody body = policy.pollRepair(room, getNowMillis());
             if (body == null) {
-                break;
+                return SLOW_RETRY_MILLIS;
             }
             try {
                 context.rooms().authorEvent(room, body);
@@ -115,9 +138,7 @@ final class RevocationRepairer {
                         e.getMessage());
             }
         }
-        if (!policy.needsPoll(room)) {
-            pendingRooms.remove(room);
-        }
+        return RETRY_MILLIS;
     }
 
     private static void logObstacle(Room room, StateEvent revocation, RepairPolicy.Obstacle obstacle) {

@@ -232,7 +232,7 @@ class RevocationRepairTest extends ThreeServerRoom {
             west.pullFrom(east, room);
             west.advanceSeconds(1);
         }
-        assertThat(countRepairs()).isBetween(4L, 8L);
+        assertThat(countRepairs()).isBetween(9L, 13L);
         settleServers(64);
 
         assertThat(getMembership(member)).isEqualTo(Membership.LEAVE);

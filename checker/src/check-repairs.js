@@ -1,0 +1,154 @@
+// A ban, kick, demotion or seal holds after a heal, and servers repair only what docs/resolution.md allows.
+import { appendToList } from "./collections.js";
+import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
+import { formatId, getServerName, parseEventId } from "./identifiers.js";
+import { findIgnoredEvent } from "./moderation.js";
+import { hasEmptyKey } from "./state.js";
+import { includesEvent } from "./state-graph.js";
+
+/** @typedef {import("./room.js").Room} Room */
+/** @typedef {import("./state.js").StateEvent} StateEvent */
+/** @typedef {import("./revocations.js").Revocations} Revocations */
+/**
+ * What a revocation takes from one target.
+ * @typedef {object} Restriction
+ * @property {StateEvent} revocation
+ * @property {(event: StateEvent | undefined) => number} getValue Greater if a state with that event permits more.
+ * @property {(event: StateEvent) => boolean} setsValue Whether a user chose the value in that event.
+ * @property {string} [demotedUser]
+ */
+
+/** Further repairs of one revocation wait, so a record can end before the next. */
+const MAX_UNDELAYED_REPAIRS = 8;
+
+/** The ID of the revocation that `event` repairs, if it has a valid marker. @param {StateEvent} event */
+export function findRepairedId({ content, replaced }) {
+  const marker = content["org.dunmore.weft.repair"];
+  return marker?.replaces === (replaced ? formatId(replaced.id) : "") ? parseEventId(marker.revocation) : undefined;
+}
+
+/** @param {StateEvent | undefined} event */
+const isJoinOrInvite = (event) => ["join", "invite"].includes(event?.content.membership);
+
+/** @param {Room} room @param {StateEvent} revocation @returns {Restriction[]} */
+function listRestrictions(room, revocation) {
+  const { type, sender, content, replaced } = revocation;
+  /** @param {Restriction["getValue"]} getValue @returns {Restriction} */
+  const createRestriction = (getValue) => ({
+    revocation,
+    getValue,
+    setsValue: (event) => getValue(event) !== getValue(event.replaced),
+  });
+  if (!revocation.isPowerEvent || findRepairedId(revocation) !== undefined) return [];
+  if (type === MEMBER && content.membership === "ban") {
+    return [createRestriction((event) => Number(event?.content.membership !== "ban"))];
+  }
+  if (type === MEMBER && isJoinOrInvite(replaced)) {
+    const kick = createRestriction((event) => Number(isJoinOrInvite(event)));
+    return [{ ...kick, setsValue: (event) => event.content.membership === "invite" || kick.setsValue(event) }];
+  }
+  if (type === SEAL && content.sealed === true && content.automatic !== true) {
+    const seal = createRestriction((event) =>
+      event?.content.sealed === true ? Number(findIgnoredEvent(room, event) !== undefined) : 2,
+    );
+    return [{ ...seal, setsValue: (event) => event.content.automatic !== true }];
+  }
+  if (!hasEmptyKey(revocation, POWER_LEVELS)) return [];
+  return Object.keys({ ...replaced?.content.users, ...content.users }).flatMap((userId) => {
+    if (userId === sender || content.users?.[userId] === replaced?.content.users?.[userId]) return [];
+    const { getValue, setsValue } = createRestriction(
+      (event) => room.stateGraph.rules?.getUserLevel(event?.content, userId) ?? 0,
+    );
+    if (getValue(revocation) >= getValue(replaced)) return [];
+    return [
+      { revocation, getValue, setsValue: (event) => event.sender !== userId && setsValue(event), demotedUser: userId },
+    ];
+  });
+}
+
+/** The events of `events` in which a user who knew of the revocation chose a value. @param {Restriction} restriction @param {StateEvent[]} events */
+function listLifts({ revocation, setsValue }, events) {
+  return events.filter(
+    (event) => event.hasAncestor(revocation) && setsValue(event) && findRepairedId(event) === undefined,
+  );
+}
+
+/** Returns why `repair` is not allowed, or undefined. @param {Room} room @param {Revocations} revocations @param {StateEvent[]} keyEvents @param {StateEvent} repair */
+function findRepairViolation(room, revocations, keyEvents, repair) {
+  const revocationId = findRepairedId(repair);
+  const revocation = keyEvents.find((event) => event.id === revocationId);
+  const restrictions = revocation ? listRestrictions(room, revocation) : [];
+  if (revocation?.sender !== repair.sender || !repair.hasAncestor(revocation) || restrictions.length === 0) {
+    return "names no earlier revocation of its sender";
+  }
+  /** @param {StateEvent} event */
+  const isContested = (event) => revocations.listForStateEvent(event).some((other) => repair.hasAncestor(other));
+  const pastEvents = keyEvents.filter((event) => repair.hasAncestor(event));
+  for (const restriction of restrictions) {
+    const { getValue } = restriction;
+    if (getValue(repair) >= getValue(repair.replaced)) continue;
+    if (isContested(revocation)) return "acts for a sender with a concurrent revocation";
+    if (listLifts(restriction, pastEvents).some((lift) => getValue(lift) > getValue(repair) && !isContested(lift))) {
+      return "undoes an unban, a rejoin or a promotion that follows the revocation";
+    }
+  }
+  return undefined;
+}
+
+/** Whether the final state authorizes the sender to repeat the revocation. @param {import("./replica.js").Replica} replica @param {Restriction} restriction */
+function isRepeatable({ room: { stateGraph }, frontier }, { revocation, getValue, demotedUser }) {
+  /** @type {import("./authorization.js").StateLookup} */
+  const lookup = (type, stateKey) => stateGraph.getStateEvent(frontier, type, stateKey)?.content;
+  const levels = lookup(POWER_LEVELS, "");
+  const content =
+    demotedUser === undefined
+      ? revocation.content
+      : { ...levels, users: { ...levels?.users, [demotedUser]: getValue(revocation) } };
+  return stateGraph.rules?.authorizeEvent({ ...revocation, content }, lookup);
+}
+
+/** @param {import("./check-run.js").Context} context @param {Room} room @param {Map<number, StateEvent[]>} eventsByKey @param {StateEvent} revocation */
+function checkRevocation({ run, report, finalReplicas, possibleModeration }, room, eventsByKey, revocation) {
+  const server = run.servers.findIndex(({ name }) => name === getServerName(revocation.sender));
+  const replica = finalReplicas[room.index].get(server);
+  if (!replica || !run.servers[server].isHonest || !includesEvent(replica.frontier, revocation)) return;
+  report.addCount("power_events");
+  const current = room.stateGraph.getStateEvent(replica.frontier, revocation.type, revocation.stateKey);
+  if (current?.hasInLineage(revocation)) return;
+  for (const restriction of listRestrictions(room, revocation)) {
+    const { getValue } = restriction;
+    if (getValue(current) <= getValue(revocation) || !isRepeatable(replica, restriction)) continue;
+    const keyEvents = eventsByKey.get(revocation.keyIndex) ?? [];
+    if (listLifts(restriction, keyEvents).some((lift) => getValue(lift) >= getValue(current))) continue;
+    if (possibleModeration[room.index].revocations.listForStateEvent(revocation).length > 0) continue;
+    if (keyEvents.filter((event) => findRepairedId(event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS) {
+      report.addCount("repairs_delayed");
+      continue;
+    }
+    const message = `a merge undid ${revocation.type} of ${restriction.demotedUser ?? revocation.stateKey} by ${revocation.sender}`;
+    report.addViolation("revocation_lost", { room: room.index, server, event_id: formatId(revocation.id) }, message);
+  }
+}
+
+/** @param {import("./check-run.js").Context} context */
+export function checkRepairs(context) {
+  const { run, report, rooms, possibleModeration } = context;
+  for (const room of rooms) {
+    const events = room.stateGraph.table.events.slice(1);
+    const judgedOrigins = run.findJudgedOrigins(room.index);
+    /** @type {Map<number, StateEvent[]>} */
+    const eventsByKey = new Map();
+    for (const event of events) appendToList(eventsByKey, event.keyIndex, event);
+    for (const event of events.filter(({ sender }) => judgedOrigins.has(getServerName(sender)))) {
+      if (findRepairedId(event) === undefined) {
+        if (event.isPowerEvent) checkRevocation(context, room, eventsByKey, event);
+        continue;
+      }
+      report.addCount("repairs");
+      const { revocations } = possibleModeration[room.index];
+      const violation = findRepairViolation(room, revocations, eventsByKey.get(event.keyIndex) ?? [], event);
+      const location = { room: room.index, event_id: formatId(event.id) };
+      if (violation) report.addViolation("invalid_repair", location, `the repair by ${event.sender} ${violation}`);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checkRun } from "../src/check-run.js";
+import { createEmptyRecord, RoomBuilder, withRunDirectory } from "./fixture.js";
+import { CREATOR, MEMBER, MODERATOR } from "./split-record.js";
+
+const ADMINISTRATOR = "@administrator:s0";
+const LEVELS = { [MODERATOR]: 50, [ADMINISTRATOR]: 100 };
+const SEAL = "org.dunmore.weft.seal";
+
+const setLevels = (builder, sender, users, fields) =>
+  builder.addState(sender, "m.room.power_levels", "", { users: { ...LEVELS, ...users } }, fields);
+
+/** Each returns a revocation by ADMINISTRATOR, and the concurrent event of the resolved state that overrides it. */
+const CONFLICTS = {
+  kick: (builder, fields) => [
+    builder.addMember(ADMINISTRATOR, MEMBER, "leave"),
+    builder.addMember(MEMBER, MEMBER, "join", fields),
+  ],
+  ban: (builder, fields) => [
+    builder.addMember(ADMINISTRATOR, MEMBER, "ban"),
+    builder.addMember(MODERATOR, MEMBER, "leave", fields),
+  ],
+  demotion: (builder, fields) => [
+    setLevels(builder, ADMINISTRATOR, { [MEMBER]: -1 }),
+    setLevels(builder, MODERATOR, { "@other:s1": 10 }, fields),
+  ],
+  seal: (builder, fields) => [
+    builder.addState(ADMINISTRATOR, SEAL, `user:${MEMBER}`, { sealed: true }),
+    builder.addState(MODERATOR, SEAL, `user:${MEMBER}`, {}, fields),
+  ],
+};
+
+function addRepair(builder, { sender, type, stateKey, content, eventId }, replaced) {
+  const marker = { revocation: eventId, replaces: replaced.eventId };
+  builder.addState(sender, type, stateKey, { ...content, "org.dunmore.weft.repair": marker });
+}
+
+/** Returns the names of the failed checks that concern repairs. */
+async function checkConflict(name, addLaterEvents) {
+  const builder = new RoomBuilder(2);
+  const setup = builder.addSetup(CREATOR, LEVELS, [ADMINISTRATOR, MODERATOR, MEMBER]);
+  addLaterEvents(builder, ...CONFLICTS[name](builder, { cites: [setup.at(-1)] }));
+  const record = createEmptyRecord(builder);
+  record.exports["0-0"] = builder.createExport();
+  const report = await withRunDirectory(record, checkRun);
+  assert.equal(report.violation_counts.verdict, undefined);
+  return ["revocation_lost", "invalid_repair"].filter((check) => check in report.violation_counts);
+}
+
+for (const name of Object.keys(CONFLICTS)) {
+  test(`revocation_lost: a ${name} is overridden and not repaired`, async () => {
+    assert.deepEqual(await checkConflict(name, () => {}), ["revocation_lost"]);
+    assert.deepEqual(await checkConflict(name, addRepair), []);
+  });
+}
+
+test("a revocation needs no repair after its sender's demotion", async () => {
+  assert.deepEqual(await checkConflict("ban", (builder) => setLevels(builder, CREATOR, { [ADMINISTRATOR]: 0 })), []);
+});
+
+test("invalid_repair: a repair undoes a later invite", async () => {
+  const addInvite = (builder) => {
+    builder.addMember(CREATOR, MEMBER, "leave");
+    return builder.addMember(CREATOR, MEMBER, "invite");
+  };
+  assert.deepEqual(await checkConflict("kick", addInvite), []);
+  assert.deepEqual(await checkConflict("kick", (builder, kick) => addRepair(builder, kick, addInvite(builder))), [
+    "invalid_repair",
+  ]);
+});
+
+test("invalid_repair: a repair names another user's revocation", async () => {
+  const checks = await checkConflict("ban", (builder, ban, kick) =>
+    addRepair(builder, { ...ban, sender: CREATOR }, kick),
+  );
+  assert.deepEqual(checks, ["invalid_repair"]);
+});
