@@ -133,8 +133,8 @@ class UnrepairedMergeTest extends ThreeServerRoom {
     void backdatedLeaveKeepsTheInvitee() {
         makeRoomPrivate();
         TestServer hostile = east.forkServer();
+        east.wallMillis += 60_000;
         addInviteeAsAdministrator();
-        hostile.wallMillis -= 60_000;
 
         assertInviteeSurvivesLeave(hostile);
     }
