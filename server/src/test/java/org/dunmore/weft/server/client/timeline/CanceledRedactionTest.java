@@ -182,6 +182,8 @@ class CanceledRedactionTest extends TwoServerRoom {
     private void assertTextIsShown() {
         healServers();
         assertThat(alice.readTexts(room)).containsExactly("kept");
+        assertThat(carol.readTexts(room)).as("before any repair of West").containsExactly("kept");
+        TestServer.settleServers(room, 0, west, east);
         west.restartServer(west.store);
         assertOneHistory();
     }

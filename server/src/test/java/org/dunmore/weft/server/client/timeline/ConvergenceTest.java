@@ -78,7 +78,7 @@ class ConvergenceTest {
                 default -> sendRandomEvent(random);
             }
         }
-        healServers();
+        TestServer.settleServers(room, 2, servers.toArray(TestServer[]::new));
         clients.forEach(SyncClient::catchUp);
 
         List<JsonNode> history = observers.getFirst().readHistory(room);

@@ -233,7 +233,7 @@ class RevocationRepairTest extends ThreeServerRoom {
             west.advanceSeconds(1);
         }
         assertThat(countRepairs()).isBetween(9L, 13L);
-        settleServers(64);
+        TestServer.settleServers(room, 64, west, east, north);
 
         assertThat(getMembership(member)).isEqualTo(Membership.LEAVE);
     }

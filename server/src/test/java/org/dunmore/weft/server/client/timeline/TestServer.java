@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -35,6 +36,8 @@ import org.dunmore.weft.server.transport.PollInterval;
 /** The rooms and the {@link TimelineApi} of one server, on the calling thread and with a manual clock. */
 final class TestServer implements TimeSource, CommitGate {
     static final CertificateAuthority AUTHORITY = new CertificateAuthority(createKey("root"));
+
+    private static final int MAX_REPAIR_ROUNDS = 50;
 
     final String name;
     final ServerIdentity identity;
@@ -133,6 +136,22 @@ final class TestServer implements TimeSource, CommitGate {
                 }
             }
         }
+    }
+
+    /** Heals until no server writes a repair within {@code quietSeconds}, or at once if that is 0. */
+    static void settleServers(RoomId roomId, int quietSeconds, TestServer... servers) {
+        for (int round = 0; round < MAX_REPAIR_ROUNDS; round++) {
+            healServers(roomId, servers);
+            int length = servers[0].getRoom(roomId).getLength();
+            for (TestServer server : servers) {
+                server.runTasks();
+                server.advanceSeconds(quietSeconds);
+            }
+            if (Stream.of(servers).allMatch(server -> server.getRoom(roomId).getLength() == length)) {
+                return;
+            }
+        }
+        throw new AssertionError("the servers still write events after " + MAX_REPAIR_ROUNDS + " rounds");
     }
 
     void advanceSeconds(int seconds) {

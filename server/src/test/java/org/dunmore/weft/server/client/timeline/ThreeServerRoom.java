@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
@@ -52,18 +50,8 @@ abstract class ThreeServerRoom {
         TestServer.healServers(room, west, east, north);
     }
 
-    /** Exchanges events until no server writes another for {@code quietSeconds}. */
-    final void settleServers(int quietSeconds) {
-        for (int round = 0, length = -1; length != countEvents(); round++) {
-            assertThat(round).as("rounds of repairs").isLessThan(50);
-            exchangeEvents();
-            length = countEvents();
-            servers.forEach(server -> server.advanceSeconds(quietSeconds));
-        }
-    }
-
     final void settleServers() {
-        settleServers(2);
+        TestServer.settleServers(room, 2, west, east, north);
     }
 
     final RoomState getState() {
@@ -88,11 +76,5 @@ abstract class ThreeServerRoom {
 
     static ObjectNode readContent(Room stored, StateEvent event) {
         return Contents.parseContent(stored.getEvent(event.getPosition()).getBody());
-    }
-
-    private int countEvents() {
-        return servers.stream()
-                .mapToInt(server -> server.getRoom(room).getLength())
-                .sum();
     }
 }
