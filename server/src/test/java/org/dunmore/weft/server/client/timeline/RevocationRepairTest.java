@@ -149,7 +149,9 @@ class RevocationRepairTest extends ThreeServerRoom {
 
     @Test
     void repeatsADemotionWhoseContentCopiesTheMarkerOfARepair() {
-        repeatsADemotionAndKeepsTheConcurrentPromotion();
+        setLevel(creator, moderator, 0);
+        setLevel(eastAdmin, member, 10);
+        settleServers();
         setLevel(creator, member, 0);
         setLevel(eastAdmin, bystander, 10);
         settleServers();
