@@ -221,6 +221,8 @@ class DepartedServerTest {
         fixture.awaitConvergence(0, 1, 2);
         fixture.splitNetwork(0);
         fixture.splitNetwork(1);
+        // Connections that survive the cut would deliver what was written to them.
+        fixture.simulation().runFor(IDLE_MILLIS);
         List<EventId> readableIds = new ArrayList<>();
         List<EventId> laterIds = new ArrayList<>();
         for (int index = 0; index < 2; index++) {

@@ -46,6 +46,19 @@ class RandomDepartureTest {
             random = new SplittableRandom(seed);
             simulation = new Simulation(seed, random.nextInt(3, 10));
             simulation.setTraceOutput(trace::add);
+            if (seed % 2 == 0) {
+                // A long round trip lets joins and leaves cross without a cut.
+                List<SimulatedServer> servers = simulation.getServers();
+                int siteSize = servers.size() / 2;
+                simulation
+                        .getNetwork()
+                        .addLink(
+                                servers.subList(0, siteSize),
+                                servers.subList(siteSize, servers.size()),
+                                10_000_000,
+                                600,
+                                0);
+            }
             PeerChecker peerChecker = new PeerChecker(simulation);
             simulation.addFrameListener(peerChecker);
             simulation.repeatAction(1000, peerChecker::checkSuspensions);
