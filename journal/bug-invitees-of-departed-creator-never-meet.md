@@ -21,8 +21,8 @@ A last server that was kicked concurrently is left out, because last servers may
 ## Tests
 
 `DepartedServerTest` has a case for each bug. The random runs missed them because their rooms hardly ever emptied, and because `ConvergenceRule` compares a server only with
-those that it takes for members. `RandomDepartureTest` requires equal tips and every confirmed message on all servers that regard themselves as joined. Without the fix 44 of its
-80 seeds fail; with it, 2,000 pass. `ReadRightsChecker` now refuses a join's history from a server that is not admitting.
+those that it takes for members. `RandomDepartureTest` requires equal tips and every confirmed message on all servers that regard themselves as joined. Without the fix 51 of its
+80 seeds fail; with it, 1,500 pass. It also showed that a member must be asked again if it is named after its connection broke. `ReadRightsChecker` now refuses a join's history from a server that is not admitting.
 
 ## Cost
 

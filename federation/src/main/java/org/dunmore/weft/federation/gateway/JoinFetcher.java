@@ -138,6 +138,7 @@ public final class JoinFetcher {
 
         private final ArrayDeque<Peer> candidates = new ArrayDeque<>();
         private final Set<Peer> triedPeers = new HashSet<>();
+        private final Set<Peer> answeredPeers = new HashSet<>();
 
         /** The likely sources to which no connection opened, or whose connection broke. */
         private final Set<Peer> unreachedPeers = new LinkedHashSet<>();
@@ -233,7 +234,7 @@ public final class JoinFetcher {
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
             } else if (isLastServer()) {
                 finishJoin(null);
-            } else if (anyUnreachable || !referredPeers.isEmpty()) {
+            } else if (anyUnreachable) {
                 finishJoin(
                         new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, describeUnreachable()));
             } else {
@@ -281,18 +282,20 @@ public final class JoinFetcher {
             return getAdmittingServers().contains(context.getServerName());
         }
 
-        /** Queues and dials the first untried servers among {@code serverNames}. */
+        /** Queues and dials the first servers among {@code serverNames} that have not answered. */
         private void addReferrals(Collection<String> serverNames) {
-            List<String> otherNames = serverNames.stream()
+            List<Peer> referred = serverNames.stream()
                     .filter(name -> !name.equals(context.getServerName()))
-                    .toList();
-            List<Peer> referred = otherNames.stream()
                     .map(peers.getDirectory()::findPeer)
                     .filter(Objects::nonNull)
                     .toList();
-            anyUnreachable |= referred.size() < otherNames.size();
+            if (serverNames.stream().map(peers.getDirectory()::findPeer).anyMatch(Objects::isNull)) {
+                peers.requestDirectory();
+            }
+            // The room exists, so a search that ends without a member is worth a retry.
+            anyUnreachable |= !serverNames.isEmpty();
             referred.stream()
-                    .filter(peer -> !triedPeers.contains(peer) && !referredPeers.contains(peer))
+                    .filter(peer -> !answeredPeers.contains(peer) && !referredPeers.contains(peer))
                     .limit(Math.min(StreamStatus.MAX_REFERRALS, MAX_REFERRED_CANDIDATES - referredPeers.size()))
                     .toList()
                     .forEach(peer -> {
@@ -442,6 +445,9 @@ public final class JoinFetcher {
         private void handleStatus(Peer source, @Nullable Status status) {
             attemptNumber++;
             anyUnreachable |= status == null;
+            if (status != null) {
+                answeredPeers.add(source);
+            }
             anyForbidden |= status == Status.FORBIDDEN;
             // Continues from a timer, because the callers of the future append events.
             context.scheduler()

@@ -14,8 +14,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.federation.Effect;
-import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RemoteFailureException.Reason;
 import org.dunmore.weft.federation.wire.Message;
@@ -61,6 +59,58 @@ class DepartedServerTest {
         fixture.awaitConvergence(6, 7);
     }
 
+    /** The member is first asked only because it is connected, and is named after that attempt has failed. */
+    @Test
+    void referredMemberIsAskedAgainAfterItsConnectionBroke() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 8), 1);
+        for (int[] handover : new int[][] {{0, 4}, {4, 5}, {5, 0}}) {
+            joinRoom(fixture, handover[1], handover[0]);
+            leaveRoom(fixture, handover[0]);
+        }
+        Simulation simulation = fixture.simulation();
+        simulation.createRoom(simulation.selectServers(0, 7));
+        simulation.runFor(IDLE_MILLIS);
+        CompletableFuture<Void> firstRequest = new CompletableFuture<>();
+        simulation.addFrameListener((_, target, frame) -> {
+            if (target.getIndex() == 0
+                    && MessageCodec.decode(frame) instanceof Message.Subscribe
+                    && firstRequest.complete(null)) {
+                simulation.scheduleAction(0, () -> fixture.restartServer(0, _ -> {}));
+            }
+        });
+
+        joinRoom(fixture, 7, 4);
+
+        assertThat(firstRequest).isDone();
+        fixture.awaitConvergence(0, 7);
+    }
+
+    @Test
+    void joinBetweenCrossingLeavesFailsAsUnreachable() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 10_000_000, 600, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        // Keeps the leaves from being fetched, so that each server refers to the other.
+        for (int index = 0; index < 2; index++) {
+            Fixture.rewriteMessages(
+                    fixture.getServer(index),
+                    message -> message instanceof Message.Offer
+                                    || message instanceof Message.Announce
+                                    || message instanceof Message.RoomList
+                            ? new Message.Pong()
+                            : message);
+        }
+        fixture.splitNetwork(0);
+        for (int index = 0; index < 2; index++) {
+            leaveRoom(fixture, index);
+            fixture.restartServer(index, _ -> {});
+        }
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(IDLE_MILLIS);
+
+        assertFails(fixture, startJoin(fixture, 0, 1), Reason.UNREACHABLE);
+    }
+
     @Test
     void bannedUserGetsNothingFromADepartedServer() {
         Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
@@ -79,25 +129,12 @@ class DepartedServerTest {
     @ValueSource(booleans = {false, true})
     void membersDecideAJoinThatADepartedServerServes(boolean unbans) {
         Simulation simulation = new Simulation(1, 3);
-        simulation.getServer(1).setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
-            @Override
-            public long poll() {
-                return delegate.poll();
-            }
-
-            @Override
-            public List<Effect> drainEffects() {
-                return delegate.drainEffects().stream()
-                        .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
-                                        && MessageCodec.decode(frame) instanceof StreamStatus status
-                                        && !status.referrals().isEmpty()
-                                ? new Effect.Send(
-                                        connectionId,
-                                        MessageCodec.encode(new StreamStatus(status.streamId(), Status.CAUGHT_UP)))
-                                : effect)
-                        .toList();
-            }
-        });
+        Fixture.rewriteMessages(
+                simulation.getServer(1),
+                message -> message instanceof StreamStatus status
+                                && !status.referrals().isEmpty()
+                        ? new StreamStatus(status.streamId(), Status.CAUGHT_UP)
+                        : message);
         Fixture fixture = Fixture.createFixture(simulation, 3);
         leaveRoom(fixture, 1);
         leaveRoom(fixture, 2);

@@ -2,12 +2,17 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 
 /** Running servers that share one public room. Server 0 created it, and each member's default user is joined. */
 record Fixture(Simulation simulation, RoomId roomId) {
@@ -22,6 +27,26 @@ record Fixture(Simulation simulation, RoomId roomId) {
                 simulation, simulation.createRoom(simulation.getServers().subList(0, memberCount)));
         simulation.runFor(5000);
         return fixture;
+    }
+
+    /** Passes each message that {@code server} sends through {@code rewriter}, from its next start. */
+    static void rewriteMessages(SimulatedServer server, UnaryOperator<Message> rewriter) {
+        server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
+            @Override
+            public long poll() {
+                return delegate.poll();
+            }
+
+            @Override
+            public List<Effect> drainEffects() {
+                return delegate.drainEffects().stream()
+                        .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
+                                ? new Effect.Send(
+                                        connectionId, MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))))
+                                : effect)
+                        .toList();
+            }
+        });
     }
 
     SimulatedNetwork getNetwork() {

@@ -1,18 +1,16 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.lab.simulator.Fixture.rewriteMessages;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.Effect;
-import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -236,25 +234,6 @@ class MediaTransferTest {
             services.put(server, server.getNode().startMedia(files.get(server), server.getProcess()::getView, _ -> -1));
         }
         simulation.runFor(30_000);
-    }
-
-    private static void rewriteMessages(SimulatedServer server, UnaryOperator<Message> rewriter) {
-        server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
-            @Override
-            public long poll() {
-                return delegate.poll();
-            }
-
-            @Override
-            public List<Effect> drainEffects() {
-                return delegate.drainEffects().stream()
-                        .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
-                                ? new Effect.Send(
-                                        connectionId, MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))))
-                                : effect)
-                        .toList();
-            }
-        });
     }
 
     private MediaId shareFile(int length) {
