@@ -92,6 +92,7 @@ public enum Table {
     OUTAGES(0x64),
     DECLINED_INVITES(0x68),
     DEFERRED_LEAVES(0x69),
+    ERASED_THREAD_ROOTS(0x6B),
     SEARCH_FILTERS(0x6C),
 
     // Media: 0x80-0x8F

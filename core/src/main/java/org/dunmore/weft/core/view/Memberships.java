@@ -9,7 +9,7 @@ public final class Memberships {
     private Memberships() {}
 
     /** Returns the event that ended the user's latest join; null if the user is joined or never was. */
-    static @Nullable StateEvent findDeparture(@Nullable StateEvent memberEvent) {
+    public static @Nullable StateEvent findDeparture(@Nullable StateEvent memberEvent) {
         StateEvent successor = null;
         for (StateEvent event = memberEvent; event != null; event = event.getReplacedEvent()) {
             if (event.getMembership() == Membership.JOIN) {

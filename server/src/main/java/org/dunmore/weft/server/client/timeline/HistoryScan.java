@@ -8,7 +8,12 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
 
-/** Reads one page of the history order, in slices. */
+/**
+ * Reads one page of the history order, in slices.
+ *
+ * <p>Forward pages read a prefix of the log in one <em>pass</em>. If later arrivals sort before the cursor, the pass ends
+ * with its prefix, and another reads what followed it. So no event precedes an ancestor that arrived late.
+ */
 final class HistoryScan {
     static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -17,7 +22,6 @@ final class HistoryScan {
 
     private static final int BATCH_LENGTH = 64;
 
-    private final HistoryToken from;
     private final HistoryToken to;
     private final boolean backward;
     private final int limit;
@@ -27,6 +31,11 @@ final class HistoryScan {
     private int byteCount;
     private int scannedCount;
 
+    /** The end of the prefix of this forward pass, and the log's length when the page was started. */
+    private int passEndPosition = HistoryToken.NO_BOUND;
+
+    private int startLength;
+
     /** The size of the events that were read but are not in the page. */
     private long omittedByteCount;
 
@@ -34,7 +43,6 @@ final class HistoryScan {
     private boolean exhausted;
 
     HistoryScan(HistoryToken from, HistoryToken to, boolean backward, int limit, EventFilter filter) {
-        this.from = from;
         this.to = to;
         this.backward = backward;
         this.limit = limit;
@@ -72,12 +80,47 @@ final class HistoryScan {
         if (scannedCount == 0 && !order.indexSlice()) {
             return false;
         }
+        if (!backward && scannedCount == 0) {
+            startForwardPage(reader);
+        }
+        boolean isComplete = readPass(reader);
+        if (!exhausted || backward || passEndPosition == startLength) {
+            return isComplete;
+        }
+        cursor = HistoryToken.fromLogPosition(Math.max(passEndPosition, cursor.getLogBound(false)));
+        passEndPosition = startLength;
+        exhausted = false;
+        return false;
+    }
+
+    private void startForwardPage(RoomReader reader) {
+        Room room = reader.getRoom();
+        startLength = room.getLength();
+        passEndPosition = startLength;
+        EventId anchor = cursor.anchor();
+        if (anchor != null && !cursor.beforeAnchor()) {
+            int readLength = cursor.readLength();
+            boolean hasPassedEvent = readLength != HistoryToken.NO_BOUND
+                    && readLength < startLength
+                    && !reader.view()
+                            .getOrder()
+                            .readPositions(room.findPosition(anchor), true, readLength, startLength, 1)
+                            .isEmpty();
+            passEndPosition = hasPassedEvent ? readLength : startLength;
+            cursor = new HistoryToken(anchor, false, cursor.logBound(), passEndPosition);
+        }
+    }
+
+    private boolean readPass(RoomReader reader) {
+        HistoryOrder order = reader.view().getOrder();
         long startNanos = System.nanoTime();
         Room room = reader.getRoom();
-        int lowerBound = backward ? (to.anchor() == null ? to.logBound() : 0) : from.getLogBound(false);
-        int upperBound =
-                backward ? from.getLogBound(true) : (to.anchor() == null ? to.logBound() : HistoryToken.NO_BOUND);
-        int endPosition = Math.min(reader.access().getEndPosition(), upperBound < 0 ? Integer.MAX_VALUE : upperBound);
+        int toBound = to.anchor() == null ? to.logBound() : HistoryToken.NO_BOUND;
+        int lowerBound = backward ? toBound : cursor.getLogBound(false);
+        int upperBound = backward ? cursor.getLogBound(true) : toBound;
+        int endPosition = Math.min(
+                Math.min(reader.access().getEndPosition(), backward ? Integer.MAX_VALUE : passEndPosition),
+                upperBound < 0 ? Integer.MAX_VALUE : upperBound);
         int stopPosition = to.anchor() == null ? HistoryOrder.NO_ANCHOR : room.findPosition(to.anchor());
         int anchorPosition = findStartAnchor(order, room);
         do {
@@ -112,7 +155,7 @@ final class HistoryScan {
             }
         }
         scannedCount++;
-        cursor = new HistoryToken(stored.getId(), backward, from.getLogBound(backward));
+        cursor = new HistoryToken(stored.getId(), backward, cursor.getLogBound(backward), passEndPosition);
     }
 
     private boolean isFull() {

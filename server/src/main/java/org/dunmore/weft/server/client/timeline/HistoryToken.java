@@ -5,6 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -17,12 +18,19 @@ import org.jspecify.annotations.Nullable;
  * @param beforeAnchor whether the point precedes the anchor, as it does after reading backward
  * @param logBound if not {@link #NO_BOUND}: reading backward skips events at this log position and above, which /sync
  *     delivers, and reading forward skips those below it
+ * @param readLength if not {@link #NO_BOUND}: reading forward reached this point in a log of that length, so it has passed
+ *     no event from that position on
  */
-record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound) {
+record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound, int readLength) {
     static final int NO_BOUND = -1;
     static final HistoryToken UNBOUNDED = fromLogPosition(NO_BOUND);
 
-    private static final Pattern SYNTAX = Pattern.compile("h(?:([ab])([\\w-]{43}))?(?:\\.([0-9]{1,9}))?");
+    private static final Pattern SYNTAX =
+            Pattern.compile("h(?:([ab])([\\w-]{43}))?(?:\\.([0-9]{1,9}))?(?:-([0-9]{1,9}))?");
+
+    HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound) {
+        this(anchor, beforeAnchor, logBound, NO_BOUND);
+    }
 
     static HistoryToken fromLogPosition(int position) {
         return new HistoryToken(null, false, position);
@@ -35,13 +43,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
             return UNBOUNDED;
         }
         if (SyncTokens.hasTokenPrefix(text)) {
-            int position = reader.services()
-                    .tokens()
-                    .parseToken(text, reader.viewer(), parameterName)
-                    .getPosition(
-                            reader.getRoom().getNumber(),
-                            reader.services().registry().getChangeLog());
-            return position == 0 ? UNBOUNDED : fromLogPosition(position);
+            return fromSyncToken(reader.services().tokens().parseToken(text, reader.viewer(), parameterName), reader);
         }
         Matcher matcher = SYNTAX.matcher(text);
         try {
@@ -51,13 +53,31 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
                     return new HistoryToken(
                             anchor,
                             "b".equals(matcher.group(1)),
-                            matcher.group(3) == null ? NO_BOUND : Integer.parseInt(matcher.group(3)));
+                            parseBound(matcher.group(3)),
+                            parseBound(matcher.group(4)));
                 }
             }
         } catch (MalformedDataException e) {
             throw createRefusal(parameterName);
         }
         throw createRefusal(parameterName);
+    }
+
+    /** A token from before a loss of data has no position in a room that has returned since, and then excludes nothing. */
+    private static HistoryToken fromSyncToken(SyncToken token, RoomReader reader) {
+        SyncRegistry registry = reader.services().registry();
+        Room room = reader.getRoom();
+        RoomProgress progress = registry.getProgress(token, reader.viewer().userId(), room);
+        ChangeLog.RoomVersion version = registry.getChangeLog().getVersion(room.getNumber(), progress.changeNumber());
+        int position = token.getPosition(room.getNumber(), registry.getChangeLog());
+        boolean awaitsReplay = progress.cursor() == null
+                ? EarlierJoins.hasReturnedJoin(room, reader.viewer().userId(), version, token)
+                : position == 0;
+        return awaitsReplay ? UNBOUNDED : fromLogPosition(position);
+    }
+
+    private static int parseBound(@Nullable String digits) {
+        return digits == null ? NO_BOUND : Integer.parseInt(digits);
     }
 
     /** Returns the bound for reading in a direction. A bound that was carried along applies to its direction only. */
@@ -89,7 +109,8 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
                 + (anchor == null
                         ? ""
                         : (beforeAnchor ? "b" : "a") + anchor.toString().substring(1))
-                + (logBound == NO_BOUND ? "" : "." + logBound);
+                + (logBound == NO_BOUND ? "" : "." + logBound)
+                + (readLength == NO_BOUND ? "" : "-" + readLength);
     }
 
     private static MatrixException createRefusal(String parameterName) {

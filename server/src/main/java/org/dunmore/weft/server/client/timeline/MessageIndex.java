@@ -3,10 +3,13 @@ package org.dunmore.weft.server.client.timeline;
 import static java.util.Objects.requireNonNull;
 
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
 final class MessageIndex {
+    /** Stands for the thread of an edit, which is no message of any thread. */
+    private static final int EDIT = -2;
+
     private static final int CACHE_BYTES = 3 << 20;
     private static final int MAX_CONTENT_BYTES_PER_CALL = 1 << 20;
 
@@ -114,6 +120,18 @@ final class MessageIndex {
                 IntStream.of(findTargetPosition(redaction.getBody())).filter(position -> position >= 0));
     }
 
+    /** Keeps the thread of a local user's message, which marks that thread as read and which erasure removes. */
+    void handleErasure(int position, EventBody formerBody) {
+        if (isMessageType(formerBody.type()) && Identifiers.isUserOfServer(formerBody.sender(), serverName)) {
+            int rootPosition = findThreadRoot(Relation.fromBody(formerBody));
+            if (rootPosition != ReadMarker.MAIN_TIMELINE) {
+                store.put(
+                        createErasedRootKey(position),
+                        new ByteWriter().writeInt(rootPosition).toByteArray());
+            }
+        }
+    }
+
     /** Discards the blocks of {@code positions}. */
     void invalidatePositions(IntStream positions) {
         positions.map(position -> position / MessageBlock.CAPACITY).distinct().forEach(blockIndex -> {
@@ -149,17 +167,19 @@ final class MessageIndex {
             }
             return body.content().length;
         }
+        int rootPosition = findThreadRoot(event, body);
+        if (rootPosition == EDIT) {
+            return body.content().length;
+        }
         if (isLocal) {
             block.localSenders.put(
                     block.length,
                     requireNonNull(room.getStateGraph().findUser(body.sender())).index());
         }
-        Relation relation = Relation.fromBody(body);
-        if (shown.redaction() == null && (relation == null || !relation.type().equals(Relation.REPLACE))) {
+        if (shown.redaction() == null) {
             block.messages.set(block.length);
         }
-        int rootPosition = findThreadRoot(relation);
-        if (rootPosition >= 0) {
+        if (rootPosition != ReadMarker.MAIN_TIMELINE) {
             block.threadRoots.put(block.length, rootPosition);
         }
         return body.content().length;
@@ -170,10 +190,24 @@ final class MessageIndex {
         return targetId == null ? -1 : room.findPosition(targetId);
     }
 
+    /** Returns the position of the root of a message's thread, {@link ReadMarker#MAIN_TIMELINE} or {@link #EDIT}. */
+    int findThreadRoot(StoredEvent event, EventBody body) {
+        byte[] stored = event.getErasure() == null ? null : store.get(createErasedRootKey(event.getPosition()));
+        return stored != null ? ByteReader.getInt(stored, 0) : findThreadRoot(Relation.fromBody(body));
+    }
+
     private int findThreadRoot(@Nullable Relation relation) {
-        return relation != null && relation.type().equals(Relation.THREAD)
+        if (relation != null && relation.type().equals(Relation.REPLACE)) {
+            return EDIT;
+        }
+        int rootPosition = relation != null && relation.type().equals(Relation.THREAD)
                 ? room.findPosition(relation.parentId())
                 : -1;
+        return rootPosition < 0 ? ReadMarker.MAIN_TIMELINE : rootPosition;
+    }
+
+    private byte[] createErasedRootKey(int position) {
+        return Table.ERASED_THREAD_ROOTS.createKey(room.getNumber(), position);
     }
 
     private static long hashSeal(@Nullable StateEvent event) {

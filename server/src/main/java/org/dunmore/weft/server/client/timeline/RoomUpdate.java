@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.Retractions;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,8 @@ final class RoomUpdate {
     private final Room room;
     private final SyncRoom syncRoom;
 
-    /** Whether the client may hold events beyond its cursor. */
-    private final boolean resynchronized;
+    /** The client may hold the events and state below this position whatever its cursor says. Usually 0. */
+    private final int heldEndPosition;
 
     private final StateUpdate state;
     private final List<RenderedEvent> timeline = new ArrayList<>();
@@ -60,13 +60,13 @@ final class RoomUpdate {
     /** The size of the events that were read for the page but are not in it. */
     private int omittedByteCount;
 
-    RoomUpdate(RoomReader reader, SyncOptions options, boolean resynchronized) {
+    RoomUpdate(RoomReader reader, SyncOptions options, int heldEndPosition) {
         this.reader = reader;
         this.options = options;
-        this.resynchronized = resynchronized;
+        this.heldEndPosition = heldEndPosition;
         room = reader.getRoom();
         syncRoom = reader.services().registry().getRoom(room.getNumber());
-        state = new StateUpdate(reader, options);
+        state = new StateUpdate(reader, options, heldEndPosition > 0);
     }
 
     /** Reads the window below {@code endPosition} of a room that is new to the client. The order must be indexed. */
@@ -77,12 +77,12 @@ final class RoomUpdate {
     }
 
     /**
-     * Reads a window in place of the backlog that follows {@code since}, after synthetic redactions of the events that
+     * Reads a window in place of the backlog from {@code since} to {@code endPosition}, after synthetic redactions of the events that
      * the client may hold. Returns false, having read nothing, if the backlog is not indexed by {@code deadlineNanos}.
      */
-    boolean skipToWindow(RoomCursor since, int maxBytes, long deadlineNanos) {
+    boolean skipToWindow(RoomCursor since, int endPosition, int maxBytes, long deadlineNanos) {
         SkippedRange range = SkippedRange.findRange(
-                reader, syncRoom.messages(), since.position(), getHeldEndPosition(since), deadlineNanos);
+                reader, syncRoom.messages(), since.position(), endPosition, getHeldEndPosition(since), deadlineNanos);
         if (range == null) {
             return false;
         }
@@ -94,12 +94,8 @@ final class RoomUpdate {
             addWindow(cursor, range.endPosition());
             IntSet windowPositions = IntOpenHashSet.toSet(timeline.stream().mapToInt(RenderedEvent::position));
             range.redactions().stream()
-                    .filter(redaction -> !windowPositions.contains(redaction.causePosition())
-                            && reader.view()
-                                            .showEvent(
-                                                    redaction.causePosition(),
-                                                    reader.view().createDependencies())
-                                    != null)
+                    .filter(redaction ->
+                            !windowPositions.contains(redaction.causePosition()) && isShown(redaction.causePosition()))
                     .forEach(this::addRetraction);
             timeline.addAll(0, trailingEvents);
             trailingEvents.clear();
@@ -151,7 +147,7 @@ final class RoomUpdate {
             if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
                 position += RenderCache.CHUNK_LENGTH;
             } else {
-                addEvent(position++);
+                addEvent(position++, getHeldEndPosition(since));
             }
             boolean isBoundary = position % RenderCache.CHUNK_LENGTH == 0;
             boolean isLate = isBoundary
@@ -209,11 +205,20 @@ final class RoomUpdate {
         ephemeralEvents = options.ephemeral().selectByType(receipt == null ? List.of() : List.of(receipt));
     }
 
-    /** Ends the timeline with the user's present member event, which may lie outside the readable range. */
+    /**
+     * Ends the timeline with the user's present member event, which may lie outside the readable range. If the timeline's
+     * filter omits that event, it ends the state.
+     */
     void addFinalMembership() {
-        StateEvent member = requireNonNull(reader.access().getMemberEvent());
-        if (timeline.isEmpty() || timeline.getLast().position() != member.getPosition()) {
-            trailingEvents.add(reader.readStateEvent(member.getPosition()));
+        int position = requireNonNull(reader.access().getMemberEvent()).getPosition();
+        RenderedEvent member = reader.readStateEvent(position);
+        if (!timeline.isEmpty() && timeline.getLast().position() == position) {
+            timeline.removeLast();
+        }
+        if (options.showsInTimeline(room.getId(), member)) {
+            trailingEvents.add(member);
+        } else {
+            state.appendEvent(member);
         }
     }
 
@@ -284,20 +289,39 @@ final class RoomUpdate {
         output.endObject();
     }
 
-    private void addEvent(int position) {
+    private void addEvent(int position, int heldEndPosition) {
         StateRow.collectRows(room, position, position + 1, stateRows);
+        if (!reader.access().canSee(position)) {
+            replaceUnreadableRedaction(position, heldEndPosition);
+            return;
+        }
         RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
         if (event != null) {
             unreadChanged |=
                     MessageIndex.isMessageType(event.type()) || event.type().equals(EventTypes.REDACTION);
-            if (options.timeline().acceptsRoom(room.getId())
-                    && options.timeline().acceptsEvent(event)) {
+            if (options.showsInTimeline(room.getId(), event)) {
                 timeline.add(event);
                 byteCount += event.json().length;
                 return;
             }
         }
         omittedByteCount += reader.countReadBytes(position, event);
+    }
+
+    /** History visibility can hide a redaction, such as one between a leave and a join, from a reader of its target. */
+    private void replaceUnreadableRedaction(int position, int heldEndPosition) {
+        StoredEvent event = room.getEvent(position);
+        if (event.isAccepted() && event.getType().equals(EventTypes.REDACTION)) {
+            omittedByteCount += event.getPackedBody().textLength();
+            StoredEvent target = reader.view().getRedactions().findTarget(event);
+            if (target != null && target.getPosition() < heldEndPosition && isShown(position)) {
+                addRetraction(new Retractions.Retraction(target.getPosition(), position));
+            }
+        }
+    }
+
+    private boolean isShown(int position) {
+        return reader.view().showEvent(position, reader.view().createDependencies()) != null;
     }
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
@@ -346,7 +370,9 @@ final class RoomUpdate {
 
     private void addRetraction(Retractions.Retraction retraction) {
         int position = retraction.targetPosition();
-        if (reader.access().canSee(position) && !reader.view().isShownInFull(position)) {
+        if ((reader.access().canSee(position) || state.containsEvent(position))
+                && !reader.view().isShownInFull(position)) {
+            unreadChanged = true;
             // The synthetic redaction has the sender and the timestamp of its cause.
             int causePosition =
                     reader.access().canSee(retraction.causePosition()) ? retraction.causePosition() : position;
@@ -358,7 +384,7 @@ final class RoomUpdate {
 
     /** Returns the position from which on a client with the cursor {@code since} holds no event. */
     private int getHeldEndPosition(RoomCursor since) {
-        return resynchronized ? Integer.MAX_VALUE : since.position();
+        return Math.max(heldEndPosition, since.position());
     }
 
     private void addLazyMembers(RoomCursor.StateCursor since, int endPosition) {

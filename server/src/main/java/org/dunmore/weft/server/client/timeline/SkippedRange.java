@@ -15,17 +15,21 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
     private static final int MAX_REDACTIONS = 256;
 
     /**
-     * Returns the range from {@code startPosition}, or null if {@code deadlineNanos} or a limit of work came before the history
+     * Returns the range from {@code startPosition} to at most {@code endPosition}, or null if {@code deadlineNanos} or a limit of work came before the history
      * order and the messages were indexed. A later call continues the indexing.
      */
     static @Nullable SkippedRange findRange(
-            RoomReader reader, MessageIndex messages, int startPosition, int heldEndPosition, long deadlineNanos) {
+            RoomReader reader,
+            MessageIndex messages,
+            int startPosition,
+            int endPosition,
+            int heldEndPosition,
+            long deadlineNanos) {
         while (!reader.view().getOrder().indexSlice()) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 return null;
             }
         }
-        int endPosition = reader.access().getEndPosition();
         List<Retractions.Retraction> redactions = new ArrayList<>();
         long oldBuiltCount = messages.getBuiltBlockCount();
         int position = startPosition;

@@ -59,7 +59,9 @@ final class StateEndpoints {
         Membership included = parseMembership(request, "membership");
         Membership excluded = parseMembership(request, "not_membership");
         AtomicInteger undoneCount = new AtomicInteger();
-        IntPredicate isLater = HistoryToken.fromRequest(request, "at", reader)
+        HistoryToken point = HistoryToken.fromRequest(request, "at", reader);
+        // Clients pass their latest sync token, which may precede the room's arrival on this server.
+        IntPredicate isLater = (point.equals(HistoryToken.fromLogPosition(0)) ? HistoryToken.UNBOUNDED : point)
                 .selectLaterPositions(reader)
                 .and(_ -> undoneCount.incrementAndGet() <= MAX_UNDONE_CHANGES);
         // Given both, the specification asks for the members that satisfy either.

@@ -11,11 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
@@ -46,6 +48,13 @@ final class StateUpdate {
     private final SyncOptions options;
     private final Room room;
     private final RoomState target;
+
+    /**
+     * Whether the client may hold events and state that its cursor does not describe, after a loss of data or a rejoin.
+     * matrix-js-sdk does not apply a timeline event that it holds, so such a client gets each winner in a state section too.
+     */
+    private final boolean holdsUnknownState;
+
     private final NavigableMap<Integer, StateEvent> eventsByPosition = new TreeMap<>();
     private final Map<List<String>, Integer> removedPositionsByKey = new LinkedHashMap<>();
     private final List<RenderedEvent> renderedEvents = new ArrayList<>();
@@ -53,7 +62,8 @@ final class StateUpdate {
     private int resumePosition = RoomCursor.NONE;
     private boolean hasAllMembers;
 
-    StateUpdate(RoomReader reader, SyncOptions options) {
+    StateUpdate(RoomReader reader, SyncOptions options, boolean holdsUnknownState) {
+        this.holdsUnknownState = holdsUnknownState;
         this.reader = reader;
         this.options = options;
         room = reader.getRoom();
@@ -72,6 +82,9 @@ final class StateUpdate {
 
     /** Adds the state below {@code endPosition} for a client that skips the log from its {@code cursor} to there. */
     void addSkippedState(RoomCursor cursor, int endPosition) {
+        if (holdsUnknownState) {
+            addDroppedKeys(cursor.position(), endPosition);
+        }
         if (cursor.state().frontier() == StateGraph.EMPTY_FRONTIER && cursor.position() == 0) {
             addMissingState(cursor.state(), endPosition, false);
             return;
@@ -91,8 +104,12 @@ final class StateUpdate {
     private void addMissingState(RoomCursor.StateCursor cursor, int endPosition, boolean addsAllMembers) {
         hasAllMembers = cursor.hasAllMembers() || addsAllMembers;
         int startPosition = addsAllMembers ? 0 : cursor.resumePosition();
+        boolean hasNoCursor = cursor.frontier() == StateGraph.EMPTY_FRONTIER;
+        if (hasNoCursor && holdsUnknownState) {
+            addDroppedKeys(0, endPosition);
+        }
         if (cursor.frontier() != reader.access().getStateFrontier()) {
-            boolean skipsMembers = options.state().lazyLoadMembers() && cursor.frontier() == StateGraph.EMPTY_FRONTIER;
+            boolean skipsMembers = options.state().lazyLoadMembers() && hasNoCursor && !holdsUnknownState;
             target.forEachDifference(room.getState(cursor.frontier()), (oldEvent, newEvent) -> {
                 StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
                 if (newEvent == null) {
@@ -112,15 +129,49 @@ final class StateUpdate {
                     chunkCache.findStateRows(room, options.coding(), cursor.correctionPosition(), endPosition)) {
                 StateEvent winner = target.get(row.type(), row.stateKey());
                 if (winner == null) {
-                    // The removal would reveal the key of an event that followed the user's departure.
-                    if (reader.access().isJoined() || reader.access().canSee(row.position())) {
-                        removedPositionsByKey.put(List.of(row.type(), row.stateKey()), row.position());
-                    }
+                    addRemoval(row.type(), row.stateKey(), row.position());
                 } else if (winner.getPosition() != row.position() && winner.getPosition() < endPosition) {
                     addEvent(winner);
                 }
             }
         }
+    }
+
+    /** Adds a removal for each key that an event in a range of the log set, and that the state lacks. */
+    private void addDroppedKeys(int startPosition, int endPosition) {
+        StateGraph graph = room.getStateGraph();
+        for (int index = graph.getCommittedEventCount() - 1;
+                index >= 0 && graph.getEvent(index).getPosition() >= startPosition;
+                index--) {
+            StateEvent event = graph.getEvent(index);
+            if (event.getPosition() < endPosition && target.get(event.getType(), event.getStateKey()) == null) {
+                addRemoval(event.getType(), event.getStateKey(), event.getPosition());
+            }
+        }
+    }
+
+    private void addRemoval(String type, String stateKey, int position) {
+        // The removal would reveal the key of an event that followed the user's departure.
+        if (reader.access().isJoined() || reader.access().canSee(position)) {
+            removedPositionsByKey.put(List.of(type, stateKey), position);
+        }
+    }
+
+    /** Returns whether the event at {@code position} is in the state that the user may read. */
+    boolean containsEvent(int position) {
+        StoredEvent event = room.getEvent(position);
+        StateEvent winner = event.isState()
+                ? target.get(
+                        event.getType(), requireNonNull(event.getPackedBody().stateKey()))
+                : null;
+        return winner != null && winner.getPosition() == position;
+    }
+
+    /** Puts {@code event} last among the rendered events. */
+    void appendEvent(RenderedEvent event) {
+        renderedEvents.removeIf(
+                other -> other.type().equals(event.type()) && Objects.equals(other.stateKey(), event.stateKey()));
+        addRenderedEvent(event);
     }
 
     /** Accounts for the state events of a page that ends at {@code endPosition}, of which its timeline has {@code shownPositions}. */
@@ -131,7 +182,11 @@ final class StateUpdate {
             if (winner != null && winner.getPosition() == position) {
                 if (options.useStateAfter() || !shownPositions.contains(position)) {
                     addEvent(winner);
+                } else {
+                    repeatIfHeld(position);
                 }
+            } else if (correctionPosition == RoomCursor.NONE && holdsUnknownState) {
+                correctionPosition = position;
             } else if (correctionPosition == RoomCursor.NONE
                     && shownPositions.contains(position)
                     && !options.useStateAfter()) {
@@ -167,6 +222,7 @@ final class StateUpdate {
     void rewindWindow(List<RenderedEvent> window) {
         IntSet shownPositions = collectStatePositions(options.useStateAfter() ? List.of() : window);
         for (int position : shownPositions) {
+            repeatIfHeld(position);
             StateEvent event = eventsByPosition.remove(position);
             while (event != null && shownPositions.contains(event.getPosition())) {
                 event = event.getReplacedEvent();
@@ -195,8 +251,8 @@ final class StateUpdate {
                 RenderedEvent rendered = reader.readStateEvent(event.getPosition());
                 byteCount += rendered.json().length;
                 addRenderedEvent(rendered);
-            } else if (resumePosition == RoomCursor.NONE) {
-                resumePosition = event.getPosition();
+            } else {
+                lowerResumePosition(event.getPosition());
             }
         }
         removedPositionsByKey.forEach((key, position) -> {
@@ -214,6 +270,17 @@ final class StateUpdate {
 
     List<RenderedEvent> getRenderedEvents() {
         return renderedEvents;
+    }
+
+    /** Has the next response's state repeat the timeline event at {@code position} if the client may ignore it. */
+    private void repeatIfHeld(int position) {
+        if (holdsUnknownState) {
+            lowerResumePosition(position);
+        }
+    }
+
+    private void lowerResumePosition(int position) {
+        resumePosition = resumePosition == RoomCursor.NONE ? position : Math.min(resumePosition, position);
     }
 
     private void addEvent(StateEvent event) {

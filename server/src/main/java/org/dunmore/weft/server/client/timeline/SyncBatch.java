@@ -199,6 +199,14 @@ final class SyncBatch {
                 planned.progress.isInitial() ? access : access.extendToLogPrefix());
         RoomCursor cursor = planned.progress.cursor();
         StateEvent join = access.findLatestJoin();
+        ChangeLog.RoomVersion version =
+                registry.getChangeLog().getVersion(reader.getRoom().getNumber(), planned.progress.changeNumber());
+        if (cursor == null
+                && !planned.progress.isInitial()
+                && !reader.isForgotten()
+                && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since)) {
+            cursor = RoomCursor.START;
+        }
         if (join == null) {
             if (cursor != null) {
                 timelineRoomIds.add(reader.getRoom().getId());
@@ -211,27 +219,23 @@ final class SyncBatch {
         if (cursor != null) {
             continueRoom(planned, reader, cursor);
         } else {
-            startRoom(planned, reader, join);
+            startRoom(planned, reader, join, version);
         }
     }
 
     /** Reads a room that the user has joined at some time, and that the client does not list as joined. */
-    private void startRoom(PlannedRoom planned, RoomReader reader, StateEvent join) {
+    private void startRoom(PlannedRoom planned, RoomReader reader, StateEvent join, ChangeLog.RoomVersion version) {
         ReadAccess access = reader.access();
         boolean isInitial = planned.progress.isInitial();
-        boolean isNewJoin = !isInitial && isNewJoin(planned, join);
+        boolean isNewJoin = !isInitial && isNewJoin(join, version);
         boolean isListedAsLeft = isInitial
                 && options.includeLeave()
                 && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN);
         if ((!isNewJoin && !access.isJoined() && !isListedAsLeft) || reader.isForgotten()) {
             completeRoom(reader.getRoom(), null);
-        } else if (!isInitial && join.getTimestamp() <= since.replayTimestamp()) {
-            continueRoom(planned, reader, RoomCursor.START);
         } else if (reader.view().getOrder().indexSlice()) {
-            RoomUpdate update = new RoomUpdate(reader, options, false);
             // After a new join, everything that follows it arrives in pages.
-            update.readWindow(isNewJoin ? join.getPosition() + 1 : access.getEndPosition());
-            addUpdate(planned, reader, update);
+            startWindow(planned, reader, version, isNewJoin ? join.getPosition() + 1 : access.getEndPosition());
         } else if (since.changeNumber() == SyncToken.INITIAL_NUMBER) {
             plannedRooms.add(planned);
         } else {
@@ -239,29 +243,45 @@ final class SyncBatch {
         }
     }
 
-    /** Returns whether {@code join} reached this disk after the client last had all of the room. */
-    private boolean isNewJoin(PlannedRoom planned, StateEvent join) {
+    /** A client that followed the room before has kept its events and state, so it skips ahead from where it stopped. */
+    private void startWindow(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version, int endPosition) {
+        int resumePosition = EarlierJoins.findResumePosition(reader.getRoom(), viewer.userId(), version);
+        RoomUpdate update =
+                new RoomUpdate(reader, options, resumePosition == 0 ? 0 : getHeldEndPosition(version.length()));
+        RoomCursor cursor = new RoomCursor(Math.min(resumePosition, endPosition), 0, RoomCursor.StateCursor.EMPTY);
+        if (resumePosition == 0) {
+            update.readWindow(endPosition);
+        } else if (!update.skipToWindow(cursor, endPosition, RoomUpdate.TYPICAL_CHUNK_BYTES, deadlineNanos)) {
+            deferRoom(planned);
+            return;
+        }
+        addUpdate(planned, reader, update);
+    }
+
+    /** After a loss of data, the client may hold any event that arrives. */
+    private int getHeldEndPosition(int positionWithoutLoss) {
+        return since.replayTimestamp() > 0 ? Integer.MAX_VALUE : positionWithoutLoss;
+    }
+
+    /** Returns whether {@code join} reached this disk after {@code version}, at which the client last had all of the room. */
+    private boolean isNewJoin(StateEvent join, ChangeLog.RoomVersion version) {
         if (since.kind() == SyncToken.Kind.CURSOR_LIST && join.getTimestamp() > since.replayTimestamp()) {
             return join.getTimestamp() > since.latestJoinTimestamp();
         }
-        int roomNumber = planned.room.view().getRoom().getNumber();
-        return join.getPosition()
-                >= registry.getChangeLog()
-                        .getVersion(roomNumber, planned.progress.changeNumber())
-                        .length();
+        return join.getPosition() >= version.length();
     }
 
     /** Divides the free bytes among the remaining rooms, in shares that fit a chunk. */
     private void continueRoom(PlannedRoom planned, RoomReader reader, RoomCursor cursor) {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
-        RoomUpdate update = new RoomUpdate(reader, options, since.replayTimestamp() > 0);
+        RoomUpdate update = new RoomUpdate(reader, options, getHeldEndPosition(0));
         if (freeBytes <= 0) {
             deferRoom(planned);
         } else if (reader.access().getEndPosition() - cursor.position() <= options.maxBacklog()) {
             update.readPage(cursor, maxBytes, deadlineNanos);
             addUpdate(planned, reader, update);
-        } else if (update.skipToWindow(cursor, maxBytes, deadlineNanos)) {
+        } else if (update.skipToWindow(cursor, reader.access().getEndPosition(), maxBytes, deadlineNanos)) {
             addUpdate(planned, reader, update);
         } else {
             deferRoom(planned);

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -73,6 +74,10 @@ record SyncOptions(
             throw MatrixException.createInvalidParameterError("query parameter filter names no filter of this user");
         }
         return fromFilter(filter, parameters.fullState, parameters.useStateAfter, parameters.coding);
+    }
+
+    boolean showsInTimeline(RoomId roomId, RenderedEvent event) {
+        return timeline.acceptsRoom(roomId) && timeline.acceptsEvent(event);
     }
 
     private int estimateRetainedBytes() {

@@ -57,7 +57,11 @@ final class SyncRegistry {
                 .addTypeListener(
                         EventTypes.REDACTION,
                         (room, event) -> getRoom(room.getNumber()).messages().handleRedaction(event));
-        context.rooms().addErasureListener((room, _, _) -> searchRetractions(getRoom(room.getNumber())));
+        context.rooms().addErasureListener((room, position, formerBody) -> {
+            SyncRoom syncRoom = getRoom(room.getNumber());
+            syncRoom.messages().handleErasure(position, formerBody);
+            searchRetractions(syncRoom);
+        });
         context.gateway().addInviteListener(this::handleMembershipChange);
     }
 

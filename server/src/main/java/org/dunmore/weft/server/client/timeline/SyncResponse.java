@@ -58,12 +58,15 @@ final class SyncResponse {
         joinedRooms.forEach(update -> update.write(syncOutput));
         output.endObject().beginObject("leave");
         leftRooms.forEach(update -> update.write(syncOutput));
-        closedRooms.forEach((roomId, event) -> output.beginObject(roomId.toString())
-                .writeEvents("timeline", List.of(event.json()))
-                .writeEvents(
-                        options.useStateAfter() ? "state_after" : "state",
-                        options.useStateAfter() ? List.of(event.json()) : List.of())
-                .endObject());
+        closedRooms.forEach((roomId, event) -> {
+            boolean isInTimeline = options.showsInTimeline(roomId, event);
+            output.beginObject(roomId.toString())
+                    .writeEvents("timeline", isInTimeline ? List.of(event.json()) : List.of())
+                    .writeEvents(
+                            options.useStateAfter() ? "state_after" : "state",
+                            options.useStateAfter() || !isInTimeline ? List.of(event.json()) : List.of())
+                    .endObject();
+        });
         invites.write(output.endObject());
         output.endObject().endObject();
         return syncOutput.toResponse();

@@ -50,11 +50,10 @@ record SyncToken(
     int getPosition(int roomNumber, ChangeLog changeLog) {
         RoomProgress pending = pendingRooms.get(roomNumber);
         RoomCursor cursor = pending == null ? null : pending.cursor();
+        long number = pending == null || pending.isInitial() ? changeNumber : pending.changeNumber();
         return cursor != null
                 ? cursor.position()
-                : changeLog
-                        .getVersion(roomNumber, Math.max(changeNumber, pending == null ? 0 : pending.changeNumber()))
-                        .length();
+                : changeLog.getVersion(roomNumber, number).length();
     }
 
     int estimateRetainedBytes() {

@@ -87,7 +87,8 @@ final class SyncTokens {
         Boots.Boot boot = boots.findBoot(bootId);
         if (boot == null) {
             long joinTimestamp = token.latestJoinTimestamp();
-            return new SyncToken(SyncToken.Kind.ROLLED_BACK, 0, 0, joinTimestamp, joinTimestamp, Map.of(), Map.of());
+            return new SyncToken(
+                    SyncToken.Kind.ROLLED_BACK, 0, 0, joinTimestamp, joinTimestamp, Map.of(), token.invites());
         }
         requireTag(tag, computeTag(createMac(boot.key()), viewer, bytes, taggedLength));
         return boots.limitToken(token, boot);

@@ -44,15 +44,18 @@ public final class TimelineAccess {
                 .toString();
     }
 
-    /** Returns the position of the user's last message above {@code readPosition}, or else {@code readPosition}. */
+    /** Returns the position of the user's last message of the main timeline above {@code readPosition}, or else {@code readPosition}. */
     private int findLastOwnMessage(int readPosition) {
         Room room = reader.getRoom();
+        MessageIndex messages =
+                reader.services().registry().getRoom(room.getNumber()).messages();
         int minPosition = Math.max(readPosition + 1, room.getLength() - MAX_SCANNED_EVENTS);
         for (int position = room.getLength() - 1; position >= minPosition; position--) {
             StoredEvent event = room.getEvent(position);
             if (!event.isMerge()
                     && event.getSender().equals(reader.viewer().userId())
-                    && event.getBody().type().equals(EventTypes.MESSAGE)) {
+                    && event.getType().equals(EventTypes.MESSAGE)
+                    && messages.findThreadRoot(event, event.getBody()) == ReadMarker.MAIN_TIMELINE) {
                 return position;
             }
         }

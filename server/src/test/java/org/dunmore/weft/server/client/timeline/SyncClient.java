@@ -3,8 +3,10 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.dunmore.weft.core.event.RoomId;
 import tools.jackson.databind.JsonNode;
@@ -19,9 +21,13 @@ final class SyncClient {
     int limitedCount;
     int compressedCount;
 
+    /** Like matrix-js-sdk, which drops a timeline event whose ID it holds. */
+    boolean ignoresKnownEvents;
+
     /** The room's part of the last response that had one. */
     JsonNode lastRoom;
 
+    private final Set<JsonNode> knownIds = new HashSet<>();
     private final TestUser user;
     private final RoomId roomId;
     private final String query;
@@ -53,10 +59,6 @@ final class SyncClient {
         compressedCount += reply.compressed() ? 1 : 0;
         for (Map.Entry<String, JsonNode> rooms : reply.body().get("rooms").properties()) {
             if (rooms.getValue().has(roomId.toString())) {
-                if (section.equals("leave")) {
-                    // A join after a leave carries the full state, which replaces what the client held.
-                    stateByKey.clear();
-                }
                 section = rooms.getKey();
                 applyRoom(rooms.getValue().get(roomId.toString()));
                 return true;
@@ -89,6 +91,9 @@ final class SyncClient {
         room.at("/state/events").forEach(this::applyState);
         room.at("/state_after/events").forEach(this::applyState);
         for (JsonNode event : room.at("/timeline/events")) {
+            if (!knownIds.add(event.get("event_id")) && ignoresKnownEvents) {
+                continue;
+            }
             timeline.add(event);
             if (event.has("state_key") && !room.has("state_after")) {
                 applyState(event);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreadCountTest extends TwoServerRoom {
     private final SyncClient client = new SyncClient(alice, room);
@@ -18,6 +20,27 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(2000);
         alice.sendText(room, "own");
         assertUnreadCount(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"edited", "redacted", "erased", "edit erased"})
+    void changeOfAnOwnReplyMarksNothingAsReadOrUnread(String change) {
+        EventId root = creator.sendText(room, "root");
+        sendChild(creator, "m.thread", root);
+        creator.sendTexts(room, "text", 4);
+        EventId reply = sendChild(alice, "m.thread", root);
+        assertUnreadCount(5);
+
+        EventId target = change.startsWith("edit") ? sendChild(alice, "m.replace", reply) : reply;
+        if (!change.equals("edited")) {
+            alice.redactEvent(room, target);
+        }
+        if (change.endsWith("erased")) {
+            west.getRoom(room).eraseContent(west.getRoom(room).findPosition(target), null);
+        }
+        west.restartServer(west.store);
+
+        assertUnreadCount(5);
     }
 
     @Test
@@ -85,6 +108,12 @@ class UnreadCountTest extends TwoServerRoom {
     private void sendReceipt(int position) {
         west.userData.addReceipt(west.api.getView(west.getRoom(room)), position);
         west.api.handleReceipt(west.getRoom(room));
+    }
+
+    private EventId sendChild(TestUser sender, String relationType, EventId parentId) {
+        String content =
+                "{'body':'child','m.relates_to':{'rel_type':'%s','event_id':'%s'}}".formatted(relationType, parentId);
+        return sender.sendEvent(room, "m.room.message", null, TestServer.toJson(content));
     }
 
     private void assertUnreadCount(int expectedCount) {

@@ -1,0 +1,180 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Clients that continue with an old token of /sync or /messages. */
+class ResumedClientTest extends TwoServerRoom {
+    @Test
+    void gaplessClientMissesNothingAfterAWipeAndARejoin() {
+        SyncClient client = new SyncClient(alice, room);
+        List<String> expected = creator.sendTexts(room, "missed", 50);
+        alice.setMembership(room, alice, "leave");
+        alice.joinRoom(room);
+        wipeAndRecover(room);
+        client.catchUp();
+
+        assertThat(client.getTexts()).isEqualTo(expected);
+        assertThat(client.limitedCount).isZero();
+    }
+
+    @Test
+    void joinThatWasDroppedDuringAWipeEndsInTheLeaveSection() {
+        TestUser dave = west.getUser("dave");
+        creator.setLevel(room, bob, 50);
+        healServers();
+        bob.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
+        dave.joinRoom(room);
+        SyncClient client = new SyncClient(dave, room);
+        east.pullFrom(west, room);
+        west.restartServer(new MemoryStore());
+        west.pullFrom(east, room);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+    }
+
+    @Test
+    void gapOfARoomWhoseReplayWasDeferredIsNotEmpty() {
+        RoomId largeRoom = creator.createRoom(alice, bob);
+        creator.sendTexts(largeRoom, "x".repeat(2000), 500);
+        creator.sendTexts(room, "old", 1100);
+        String filter = TestUser.encodeFilter("{'room':{'timeline':{'limit':20}}}");
+        SyncClient client = new SyncClient(alice, room, filter);
+        List<String> expected = creator.sendTexts(room, "missed", 100);
+        wipeAndRecover(largeRoom, room);
+
+        List<String> gapTexts = new ArrayList<>();
+        for (int responseCount = 0; responseCount < 10; responseCount++) {
+            String since = client.token;
+            if (client.syncOnce() && client.lastRoom.at("/timeline/limited").booleanValue()) {
+                String from = client.lastRoom.at("/timeline/prev_batch").stringValue();
+                gapTexts.addAll(TestUser.listTexts(alice.readPages(room, from, "dir=b&limit=500&to=" + since)));
+            }
+        }
+        gapTexts.addAll(client.getTexts());
+        assertThat(gapTexts).containsAll(expected);
+    }
+
+    @Test
+    void inviteThatEndedDuringAWipeEndsInTheLeaveSection() {
+        assertInvitesEndAfterAWipe(1);
+    }
+
+    @Test
+    @ExpectedToFail("a token refers to a stored list of more than two invites, which the wipe destroys")
+    void threeInvitesThatEndedDuringAWipeEndInTheLeaveSection() {
+        assertInvitesEndAfterAWipe(3);
+    }
+
+    @Test
+    void stateEventThatTheUserReadsOnlyAsStateGetsItsRedaction() {
+        TestUser dave = west.getUser("dave");
+        creator.setState(room, EventTypes.HISTORY_VISIBILITY, "", "{'history_visibility':'joined'}");
+        EventId topic = creator.setState(room, "m.room.topic", "", "{'topic':'secret'}");
+        dave.joinRoom(room);
+        SyncClient client = new SyncClient(dave, room);
+        dave.setMembership(room, dave, "leave");
+        creator.redactEvent(room, topic);
+        dave.joinRoom(room);
+        client.catchUp();
+
+        assertThat(client.timeline)
+                .anyMatch(event -> event.path("redacts").asString("").equals(topic.toString()));
+    }
+
+    @Test
+    void leaveSectionEndsWithTheMemberEventAfterSyntheticRedactions() {
+        bob.sendText(room, "void");
+        SyncClient client = new SyncClient(bob, room);
+        creator.setSeal(room, "user:" + bob.id(), true);
+        EventId ban = creator.setMembership(room, bob, "ban");
+        healServers();
+        client.catchUp();
+
+        assertThat(client.getTexts()).containsExactly("");
+        assertThat(TestUser.listIds(client.timeline)).endsWith(ban.toString()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void leaveSectionHasAFilteredMemberEventInItsState() {
+        SyncClient client = new SyncClient(
+                alice, room, TestUser.encodeFilter("{'room':{'timeline':{'types':['m.room.message']}}}"));
+        EventId ban = creator.setMembership(room, alice, "ban");
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+        assertThat(client.timeline).isEmpty();
+        assertThat(TestUser.listIds(client.lastRoom.at("/state/events"))).containsExactly(ban.toString());
+    }
+
+    @Test
+    void syncTokenFromBeforeARoomPrecedesAllItsEvents() {
+        String token = new SyncClient(alice, room).token;
+        RoomId laterRoom = creator.createRoom(alice);
+        List<String> texts = creator.sendTexts(laterRoom, "text", 5);
+
+        assertThat(alice.readPages(laterRoom, token, "dir=b")).isEmpty();
+        assertThat(alice.readPages(laterRoom, "", "dir=f&to=" + token)).isEmpty();
+        assertThat(TestUser.listTexts(alice.readPages(laterRoom, token, "dir=f")))
+                .isEqualTo(texts);
+    }
+
+    @Test
+    void forwardPagesServeEachLateEventOnceAndAfterItsAncestors() {
+        List<JsonNode> events = new ArrayList<>();
+        String token = "";
+        for (int round = 0; round < 30; round++) {
+            if (round < 6) {
+                healServers();
+                bob.sendTexts(room, "east" + round, 4);
+                west.wallMillis += 100;
+                alice.sendTexts(room, "west" + round, 4);
+            }
+            if (round == 6) {
+                healServers();
+            }
+            JsonNode page =
+                    alice.get(room, "/messages?dir=f&limit=7&from=" + token).assertOk();
+            page.get("chunk").forEach(events::add);
+            token = page.path("end").stringValue(token);
+        }
+
+        assertThat(TestUser.listIds(events))
+                .containsExactlyInAnyOrderElementsOf(TestUser.listIds(alice.readHistory(room)));
+        HistoryOrderTest.assertCausal(west.getRoom(room), TestUser.listIds(events));
+    }
+
+    private void assertInvitesEndAfterAWipe(int inviteCount) {
+        TestUser dave = west.getUser("dave");
+        RoomId[] roomIds = new RoomId[inviteCount];
+        for (int index = 0; index < inviteCount; index++) {
+            roomIds[index] = creator.createRoom(bob);
+            creator.setMembership(roomIds[index], dave, "invite");
+        }
+        SyncClient client = new SyncClient(dave, roomIds[0]);
+        assertThat(client.section).isEqualTo("invite");
+        for (RoomId roomId : roomIds) {
+            creator.setMembership(roomId, dave, "leave");
+        }
+        wipeAndRecover(roomIds);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+    }
+
+    private void wipeAndRecover(RoomId... roomIds) {
+        List.of(roomIds).forEach(roomId -> east.pullFrom(west, roomId));
+        west.restartServer(new MemoryStore());
+        List.of(roomIds).forEach(roomId -> west.pullFrom(east, roomId));
+    }
+}
