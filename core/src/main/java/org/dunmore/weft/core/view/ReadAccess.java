@@ -18,6 +18,7 @@ public final class ReadAccess {
         }
     }
 
+    private final VisibilitySettings settings;
     private final Room room;
     private final Ancestry ancestry;
     private final String userId;
@@ -36,9 +37,11 @@ public final class ReadAccess {
     private HistoryVisibility cachedSetting = HistoryVisibility.SHARED;
 
     /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
-    ReadAccess(Room room, Ancestry ancestry, String userId, boolean restrictedRoom, boolean followsLog) {
+    ReadAccess(
+            VisibilitySettings settings, Ancestry ancestry, String userId, boolean restrictedRoom, boolean followsLog) {
         this.followsLog = followsLog;
-        this.room = room;
+        this.settings = settings;
+        room = settings.room();
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
@@ -51,7 +54,7 @@ public final class ReadAccess {
      * joined, as it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
      */
     public ReadAccess extendToLogPrefix() {
-        return departure == null ? this : new ReadAccess(room, ancestry, userId, restrictedRoom, true);
+        return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
     }
 
     /** Returns the user's member event in the current state. */
@@ -178,8 +181,7 @@ public final class ReadAccess {
             return HistoryVisibility.SHARED;
         }
         if (setting.getPosition() != cachedSettingPosition) {
-            cachedSetting = HistoryVisibility.fromBody(
-                    room.getEvent(setting.getPosition()).getBody());
+            cachedSetting = settings.getSetting(setting.getPosition());
             cachedSettingPosition = setting.getPosition();
         }
         return cachedSetting;

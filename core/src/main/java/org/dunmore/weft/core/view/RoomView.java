@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What clients are shown of a room: a function of its stored events, which docs/history.md defines. */
 public final class RoomView {
     private final Room room;
+    private final VisibilitySettings visibilitySettings;
     private final HistoryOrder.Tables orderTables;
     private final Ancestry ancestry;
     private final Seals seals;
@@ -38,6 +39,7 @@ public final class RoomView {
 
     RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
         this.room = room;
+        visibilitySettings = new VisibilitySettings(store, room);
         this.orderTables = orderTables;
         this.ancestry = ancestry;
         revocations = new RightRevocations(room, ancestry);
@@ -80,7 +82,7 @@ public final class RoomView {
 
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
-        return new ReadAccess(room, ancestry, userId, restricted, false);
+        return new ReadAccess(visibilitySettings, ancestry, userId, restricted, false);
     }
 
     /** Returns the event at {@code position} as a timeline shows it, or null if it is never shown. */

@@ -22,7 +22,9 @@ public final class ViewRegistry {
                 EventTypes.REDACTION, (room, event) -> getView(room).addRedaction(event));
         rooms.addErasureListener((room, position, _) -> getView(room).handleErased(position));
         rooms.addTypeListener(EventTypes.HISTORY_VISIBILITY, (room, event) -> {
-            if (HistoryVisibility.fromBody(event.getBody()).isRestricted()) {
+            if (new VisibilitySettings(store, room)
+                    .addSetting(event.getPosition())
+                    .isRestricted()) {
                 store.put(Table.RESTRICTED_ROOMS.createKey(room.getNumber()), new byte[0]);
                 getView(room).markRestricted();
             }

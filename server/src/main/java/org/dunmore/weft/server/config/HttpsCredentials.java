@@ -19,6 +19,9 @@ import javax.net.ssl.SSLException;
 
 /** The certificate chain, leaf first, and the key with which the client API serves HTTPS. */
 public record HttpsCredentials(List<X509Certificate> chain, PrivateKey key) {
+    /** A session retains up to 32 KiB that its client chose. Clients with session tickets need no entry. */
+    private static final int MAX_CACHED_SESSIONS = 256;
+
     private static final String CERTIFICATE_SETTING = "client.tls_certificate_file";
     private static final Map<String, String> SIGNATURE_ALGORITHMS =
             Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
@@ -44,6 +47,7 @@ public record HttpsCredentials(List<X509Certificate> chain, PrivateKey key) {
         try {
             return SslContextBuilder.forServer(key, chain)
                     .protocols("TLSv1.3", "TLSv1.2")
+                    .sessionCacheSize(MAX_CACHED_SESSIONS)
                     .build();
         } catch (SSLException e) {
             throw new ConfigException(

@@ -16,8 +16,12 @@ final class ClientTlsHandler extends SslHandler {
     /** Twice the JDK's limit for a handshake message, of which the engine holds the bytes and the parsed form. */
     private static final int MAX_ENGINE_BYTES = 64 << 10;
 
+    /** A session retains parts of its handshake, so a larger handshake stays charged with the excess. */
+    private static final int ORDINARY_HANDSHAKE_BYTES = 4 << 10;
+
     private final HttpConnection connection;
     private int engineBytes;
+    private int sessionBytes;
     private int reservedBytes;
     private boolean hasDecodedData;
 
@@ -42,7 +46,7 @@ final class ClientTlsHandler extends SslHandler {
     public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
         super.channelRead(context, input);
         int previousBytes = reservedBytes;
-        reservedBytes = actualReadableBytes() + engineBytes;
+        reservedBytes = actualReadableBytes() + engineBytes + sessionBytes;
         if (context.channel().isActive() && !connection.share.tryReserveRequestBytes(reservedBytes - previousBytes)) {
             connection.close();
         }
@@ -54,6 +58,9 @@ final class ClientTlsHandler extends SslHandler {
         int startIndex = input.readerIndex();
         hasDecodedData = false;
         super.decode(context, input, output);
+        if (hasDecodedData) {
+            sessionBytes = Math.max(sessionBytes, engineBytes - ORDINARY_HANDSHAKE_BYTES);
+        }
         engineBytes = hasDecodedData ? 0 : Math.min(MAX_ENGINE_BYTES, engineBytes + input.readerIndex() - startIndex);
     }
 }

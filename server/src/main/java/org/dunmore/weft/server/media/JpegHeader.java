@@ -5,18 +5,21 @@ import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import javax.imageio.stream.ImageInputStream;
-import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.media.FileRangeInput.Range;
 
 /**
  * What a thumbnail needs of a JPEG file, and ImageIO does not report.
  *
  * @param hasSeveralScans whether the decoder keeps the coefficients of the whole image in memory
  * @param orientation the Exif orientation, from 1 to 8
+ * @param decodedRanges the file without a large color profile
  */
-record JpegHeader(boolean hasSeveralScans, int orientation) {
-    static final JpegHeader DEFAULT = new JpegHeader(false, 1);
+record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedRanges) {
+    static final JpegHeader DEFAULT = new JpegHeader(false, 1, List.of(new Range(0, Long.MAX_VALUE)));
 
     private static final int BASELINE_FRAME = 0xFFC0;
     private static final int EXTENDED_FRAME = 0xFFC1;
@@ -25,8 +28,10 @@ record JpegHeader(boolean hasSeveralScans, int orientation) {
     private static final int EXIF_SEGMENT = 0xFFE1;
     private static final int COLOR_PROFILE_SEGMENT = 0xFFE2;
 
-    /** The decoder holds several copies of the color profile. */
-    private static final int MAX_COLOR_PROFILE_BYTES = 4 << 20;
+    /** Covers the RGB profiles of cameras and phones. The color engine expands a table once for each tag that names it. */
+    private static final int MAX_COLOR_PROFILE_BYTES = 4096;
+
+    private static final int MAX_DECODED_RANGES = 256;
 
     private static final int FILL_BYTES = 0xFFFF;
     private static final byte[] EXIF_PREFIX = {'E', 'x', 'i', 'f', 0, 0};
@@ -38,8 +43,11 @@ record JpegHeader(boolean hasSeveralScans, int orientation) {
         int orientation = 1;
         int sequentialComponentCount = -1;
         int colorProfileBytes = 0;
+        List<Range> otherRanges = new ArrayList<>();
+        long rangeStart = 0;
         input.seek(2);
         while (true) {
+            long segmentStart = input.getStreamPosition();
             int marker = input.readUnsignedShort();
             while (marker == FILL_BYTES) {
                 marker = 0xFF00 | input.readUnsignedByte();
@@ -51,16 +59,20 @@ record JpegHeader(boolean hasSeveralScans, int orientation) {
             byte[] segment = new byte[input.readUnsignedShort() - 2];
             input.readFully(segment);
             if (marker == START_OF_SCAN) {
-                return new JpegHeader(Byte.toUnsignedInt(segment[0]) != sequentialComponentCount, orientation);
+                otherRanges.add(new Range(rangeStart, Long.MAX_VALUE));
+                return new JpegHeader(
+                        Byte.toUnsignedInt(segment[0]) != sequentialComponentCount,
+                        orientation,
+                        colorProfileBytes > MAX_COLOR_PROFILE_BYTES ? otherRanges : DEFAULT.decodedRanges);
             } else if (marker == BASELINE_FRAME || marker == EXTENDED_FRAME) {
                 sequentialComponentCount = segment[5];
             } else if (marker == COLOR_PROFILE_SEGMENT) {
                 colorProfileBytes += segment.length;
-                if (colorProfileBytes > MAX_COLOR_PROFILE_BYTES) {
-                    throw MatrixException.createTooLargeError(
-                            "the image's color profile exceeds the limit for a thumbnail, " + MAX_COLOR_PROFILE_BYTES
-                                    + " bytes");
+                if (segmentStart > rangeStart) {
+                    otherRanges.add(new Range(rangeStart, segmentStart));
+                    requireRule(otherRanges.size() < MAX_DECODED_RANGES, "JPEG color profile has too many parts");
                 }
+                rangeStart = input.getStreamPosition();
             } else if (marker == EXIF_SEGMENT && Arrays.mismatch(segment, EXIF_PREFIX) == EXIF_PREFIX.length) {
                 orientation = readOrientation(
                         ByteBuffer.wrap(segment).position(EXIF_PREFIX.length).slice());

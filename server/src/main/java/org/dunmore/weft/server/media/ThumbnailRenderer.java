@@ -52,8 +52,11 @@ final class ThumbnailRenderer {
             ImageReader reader = ImageIO.getImageReadersByFormatName(format).next();
             try {
                 JpegHeader header = format.equals("jpeg") ? JpegHeader.read(input) : JpegHeader.DEFAULT;
-                input.seek(0);
-                reader.setInput(format.equals("png") ? new PngPixelInput(input) : input, true, true);
+                reader.setInput(
+                        new FileRangeInput(
+                                input, format.equals("png") ? PngChunks.selectRanges(input) : header.decodedRanges()),
+                        true,
+                        true);
                 requireDecodableSize(reader.getWidth(0), reader.getHeight(0), header);
                 thumbnail = decodeImage(reader, header.orientation(), size);
             } catch (IOException | RuntimeException e) {

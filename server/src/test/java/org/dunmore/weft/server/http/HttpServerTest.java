@@ -34,7 +34,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -520,6 +522,25 @@ class HttpServerTest implements CommitGate {
             try (Socket _ = sendRequest(firstRecord)) {
                 assertThat(larger.getInputStream().read()).isEqualTo(-1);
             }
+        }
+        waitUntil(() -> server.requestPool.getUsedAmount() == 0);
+    }
+
+    @Test
+    void largeTlsHandshakeStaysChargedAfterARequest() throws Exception {
+        startTlsServer(LIMITS);
+        SSLContext client = SSLContext.getInstance("TLSv1.3");
+        client.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        try (SSLSocket socket =
+                (SSLSocket) client.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setServerNames(List.of(new SNIServerName(7, new byte[12_000]) {}));
+            socket.setSSLParameters(parameters);
+            socket.getOutputStream().write("GET /echo/literal HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            assertThat(eventLoop.submit(server.requestPool::getUsedAmount).get())
+                    .isGreaterThan(5000);
         }
         waitUntil(() -> server.requestPool.getUsedAmount() == 0);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.awt.Rectangle;
+import java.awt.color.ColorSpace;
+import java.awt.color.ICC_Profile;
 import java.awt.image.BufferedImage;
 import java.awt.image.IndexColorModel;
 import java.io.ByteArrayInputStream;
@@ -16,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -133,15 +136,17 @@ class ThumbnailRendererTest {
     }
 
     @Test
-    void oversizedColorProfileIsRefused() throws IOException {
-        byte[] jpeg = encodeImage("jpeg", 16, 16);
-        ByteWriter image = new ByteWriter().writeBytes(jpeg, 0, 2);
-        for (int index = 0; index < 70; index++) {
-            image.writeInt(0xFFE2FFFF).writeBytes(new byte[0xFFFF - 2]);
-        }
-        image.writeBytes(jpeg, 2, jpeg.length - 2);
-        assertThatThrownBy(() -> renderImage(image.toByteArray(), ThumbnailSize.CROP_96))
-                .hasMessageContaining("color profile exceeds the limit");
+    void onlyASmallColorProfileReachesTheDecoder() throws IOException {
+        byte[] gray = encodeGrayJpeg();
+        byte[] profile = ICC_Profile.getInstance(ColorSpace.CS_LINEAR_RGB).getData();
+        int grayPixel = renderImage(gray, ThumbnailSize.CROP_96).getRGB(0, 0);
+
+        assertThat(renderImage(addColorProfile(gray, profile), ThumbnailSize.CROP_96)
+                        .getRGB(0, 0))
+                .isNotEqualTo(grayPixel);
+        assertThat(renderImage(addColorProfile(gray, Arrays.copyOf(profile, 60_000)), ThumbnailSize.CROP_96)
+                        .getRGB(0, 0))
+                .isEqualTo(grayPixel);
     }
 
     @Test
@@ -181,6 +186,25 @@ class ThumbnailRendererTest {
     private BufferedImage renderImage(byte[] image, ThumbnailSize size) throws IOException {
         return ImageIO.read(new ByteArrayInputStream(
                 ThumbnailRenderer.renderThumbnail(Files.write(directory.resolve("image"), image), size)));
+    }
+
+    private static byte[] addColorProfile(byte[] jpeg, byte[] profile) {
+        String prefix = "ICC_PROFILE\0\1\1";
+        return new ByteWriter()
+                .writeBytes(jpeg, 0, 2)
+                .writeInt(0xFFE20000 | (2 + prefix.length() + profile.length))
+                .writeAscii(prefix)
+                .writeBytes(profile)
+                .writeBytes(jpeg, 2, jpeg.length - 2)
+                .toByteArray();
+    }
+
+    private static byte[] encodeGrayJpeg() throws IOException {
+        BufferedImage image = new BufferedImage(1, 1, BufferedImage.TYPE_INT_RGB);
+        image.setRGB(0, 0, 0x404040);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ImageIO.write(image, "jpeg", bytes);
+        return bytes.toByteArray();
     }
 
     /** Returns a black image with a white square at the top left. */

@@ -1,8 +1,11 @@
 package org.dunmore.weft.server.client.timeline;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -21,6 +24,11 @@ final class HistoryScan {
     private static final int MAX_SCANNED_EVENTS = 8192;
 
     private static final int BATCH_LENGTH = 64;
+
+    /** Far above the cost of a full page of ordinary events. CPU time, so that a busy host shortens no page. */
+    private static final long MAX_TASK_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final HistoryToken to;
     private final boolean backward;
@@ -65,11 +73,15 @@ final class HistoryScan {
         return exhausted;
     }
 
-    /** Reads the page in one task, so it also ends after {@link #MAX_PAGE_BYTES} of events that it omits. */
+    /**
+     * Reads the page in one task, so it also ends after {@link #MAX_PAGE_BYTES} of events that it omits, or after {@link
+     * #MAX_TASK_CPU_NANOS} for whatever reason.
+     */
     void readAtOnce(RoomReader reader) {
         maxOmittedBytes = MAX_PAGE_BYTES;
+        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         boolean complete = false;
-        while (!complete) {
+        while (!complete && THREADS.getCurrentThreadCpuTime() - startCpuNanos < MAX_TASK_CPU_NANOS) {
             complete = readSlice(reader);
         }
     }

@@ -86,6 +86,38 @@ class LargeEventTest {
     }
 
     @Test
+    void laterMemberReadsNoHiddenVisibilitySetting() {
+        String content = "{'history_visibility':'joined'," + LARGE_CONTENT.substring(1);
+        for (int index = 0; index < EVENT_COUNT; index++) {
+            amal.setState(roomId, EventTypes.HISTORY_VISIBILITY, "", content);
+        }
+        TestUser bo = server.getUser("bo");
+        bo.joinRoom(roomId);
+        amal.sendText(roomId, "visible");
+
+        assertThat(TestUser.listTexts(getTimeline(getInShortTasks(bo, "/sync")).get("events")))
+                .containsExactly("visible");
+    }
+
+    @Test
+    void windowOfCostlyAggregationsEndsEarly() {
+        int rootCount = 60;
+        for (int index = 0; index < rootCount; index++) {
+            EventId root = amal.sendEvent(roomId, "org.example.root", null, TestServer.toJson("{}"));
+            EventId reply = sendChild("m.thread", root, "{'body':'reply'}");
+            for (int editIndex = 0; editIndex < 32; editIndex++) {
+                sendChild("m.replace", reply, LARGE_CONTENT);
+            }
+        }
+        String filter = TestUser.encodeFilter("{'room':{'timeline':{'limit':100,'types':['org.example.root']}}}");
+
+        JsonNode timeline = getTimeline(amal.get("/sync?" + filter).assertOk());
+
+        assertThat(timeline.get("events")).isNotEmpty().hasSizeLessThan(rootCount);
+        assertThat(timeline.get("limited").booleanValue()).isTrue();
+    }
+
+    @Test
     void inviteOmitsLargeStateAndKeepsItsMemberEvent() {
         TestUser bo = server.getUser("bo");
         String padding = "x".repeat(60_000);
@@ -107,6 +139,11 @@ class LargeEventTest {
         assertThat(events.getLast().at("/content/membership").stringValue()).isEqualTo("invite");
     }
 
+    private EventId sendChild(String relationType, EventId parentId, String content) {
+        String relation = "{'m.relates_to':{'rel_type':'%s','event_id':'%s'},".formatted(relationType, parentId);
+        return amal.sendEvent(roomId, "org.example.child", null, TestServer.toJson(relation + content.substring(1)));
+    }
+
     private void sendLargeEvents(boolean isState) {
         for (int index = 0; index < EVENT_COUNT; index++) {
             amal.sendEvent(
@@ -120,8 +157,12 @@ class LargeEventTest {
 
     /** Requests {@code path} from a restarted server, and fails if a task reads many large events. */
     private JsonNode getInShortTasks(String path) {
+        return getInShortTasks(amal, path);
+    }
+
+    private JsonNode getInShortTasks(TestUser user, String path) {
         server.start(new CountingStore(server.store), channel.eventLoop());
-        CompletableFuture<TestUser.Reply> reply = amal.startRequest(path);
+        CompletableFuture<TestUser.Reply> reply = user.startRequest(path);
         while (!reply.isDone()) {
             channel.runPendingTasks();
         }
