@@ -22,6 +22,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
-import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -534,7 +534,8 @@ class HttpServerTest implements CommitGate {
         try (SSLSocket socket =
                 (SSLSocket) client.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
             SSLParameters parameters = socket.getSSLParameters();
-            parameters.setServerNames(List.of(new SNIServerName(7, new byte[12_000]) {}));
+            parameters.setApplicationProtocols(
+                    Collections.nCopies(48, "x".repeat(250)).toArray(String[]::new));
             socket.setSSLParameters(parameters);
             socket.getOutputStream().write("GET /echo/literal HTTP/1.1\r\n\r\n".getBytes(UTF_8));
 
