@@ -9,6 +9,7 @@ Random runs have no sync above 450 ms, and `HonestSourceTest` even used the earl
 [compare digests](../docs/dissemination.md#silent-rooms) of their silent rooms, and announce those that differ again.
 
 **Tried.** Announcing the tips of the last sync at once raised the announcements of `BusyServerTest` past its limit. An announcement now first waits up to 250 ms for the disk.
+Digests on every connection raised the traffic of the audits after `heal-150` by 30%, so a connection without a link is compared only after 150 s.
 
 **Tests.** `LostAnnouncementTest`.
 

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
@@ -13,6 +15,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.RoomDigests;
 
 /**
@@ -24,6 +27,9 @@ public final class RoomComparison {
 
     /** A room counts as silent this long after its last event. Any other is announced because it changes. */
     private static final long SILENCE_MILLIS = 10_000;
+
+    /** A connection without a link is compared only after this time, by which that of an audit has closed. */
+    private static final long MIN_UNLINKED_AGE_MILLIS = 150_000;
 
     // The least time between two messages on a connection.
     private static final long LAN_INTERVAL_MILLIS = 10_000;
@@ -63,9 +69,7 @@ public final class RoomComparison {
     private void compareRooms() {
         long now = scheduler.getNow();
         comparisons.keySet().removeIf(connection -> !connection.isOpen());
-        peers.getConnections().stream()
-                .filter(connection -> connection.hasFeature(RoomDigests.FEATURE))
-                .forEach(this::getComparison);
+        startComparisons(now);
         if (hasNewComparison || computedMillis < replicator.getLastAppendMillis() + SILENCE_MILLIS) {
             computeDigests(now);
         }
@@ -79,6 +83,25 @@ public final class RoomComparison {
             }
         }
         scheduler.scheduleAction(now + POLL_MILLIS, this::compareRooms);
+    }
+
+    private void startComparisons(long now) {
+        List<Connection> uncompared = peers.getConnections().stream()
+                .filter(connection ->
+                        connection.hasFeature(RoomDigests.FEATURE) && !comparisons.containsKey(connection))
+                .toList();
+        if (uncompared.isEmpty()) {
+            return;
+        }
+        Set<Peer> linkedPeers = replicator.getReplicas().stream()
+                .flatMap(replica -> replica.getLinks().stream())
+                .filter(link -> link.getState().getMode() != LinkMode.NONE)
+                .map(RoomLink::getPeer)
+                .collect(Collectors.toSet());
+        uncompared.stream()
+                .filter(connection -> linkedPeers.contains(connection.getPeer())
+                        || now - connection.getOpenedMillis() >= MIN_UNLINKED_AGE_MILLIS)
+                .forEach(this::getComparison);
     }
 
     private void computeDigests(long now) {

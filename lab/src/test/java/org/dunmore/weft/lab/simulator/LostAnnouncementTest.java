@@ -2,7 +2,9 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -75,6 +77,27 @@ class LostAnnouncementTest {
         filter.discardMessages(_ -> false);
 
         awaitRooms(simulation, roomIds, Simulation.CONVERGENCE_MILLIS);
+    }
+
+    @Test
+    void auditsCarryNoDigests() {
+        Simulation simulation = Fixture.createFixture(40).simulation();
+        simulation.runFor(600_000);
+        Map<List<SimulatedServer>, Long> openedMillis = new HashMap<>();
+        simulation.addFrameListener((source, target, frame) -> {
+            Message message = MessageCodec.decode(frame);
+            if (message instanceof Message.Hello) {
+                openedMillis.put(List.of(source, target), simulation.getNowMillis());
+            } else if (message instanceof Message.RoomDigests) {
+                assertThat(simulation.getNowMillis() - openedMillis.getOrDefault(List.of(source, target), 0L))
+                        .as("age of the connection, expected above the idle timeout")
+                        .isGreaterThan(120_000);
+            }
+        });
+
+        simulation.runFor(600_000);
+
+        assertThat(openedMillis).hasSizeGreaterThan(40);
     }
 
     @Test
