@@ -6,12 +6,14 @@ import { Link } from "./link.js";
 /** A cluster and a browser for the tests of one process. Each test fails on a script error or a violation of the policy. */
 class Pages {
   problems = [];
+  /** A test file can change it before its first test. */
+  serverCount = 2;
+  #cluster;
   #links = [];
   #userCount = 0;
 
-  constructor(serverCount) {
+  constructor() {
     before(async () => {
-      this.cluster = new Cluster(serverCount);
       this.browser = await launchBrowser();
     });
     afterEach(async () => {
@@ -21,8 +23,13 @@ class Pages {
     });
     after(async () => {
       await this.browser?.close();
-      this.cluster?.removeCluster();
+      this.#cluster?.removeCluster();
     });
+  }
+
+  get cluster() {
+    this.#cluster ??= new Cluster(this.serverCount);
+    return this.#cluster;
   }
 
   /** Returns one new user on each of the given servers. */
@@ -70,7 +77,7 @@ class Pages {
   }
 }
 
-export const pages = new Pages(2);
+export const pages = new Pages();
 
 export async function selectRoom(page, name) {
   if (await page.locator("#close-room").isVisible()) await page.locator("#close-room").click();
@@ -81,6 +88,12 @@ export async function selectRoom(page, name) {
 export async function sendText(page, text) {
   await page.locator("#draft").fill(text);
   await clickButton(page, "Send");
+}
+
+export async function startChat(page, userId) {
+  await page.getByText("Message a person").click();
+  await page.getByLabel("Person", { exact: true }).fill(userId);
+  await clickButton(page, "Start chat");
 }
 
 export function findMessage(page, text) {

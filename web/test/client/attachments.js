@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
-import { confirmAction, findMessage, pages } from "../pages.js";
+import { clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "../fixture.js";
+import { confirmAction, findMessage, pages, sendText } from "../pages.js";
 
 function attachFile(page, name, mimeType, buffer) {
   return page.locator("#composer input[type=file]").setInputFiles({ name, mimeType, buffer });
@@ -24,6 +24,17 @@ async function drawPhoto(page, width, height) {
   return Buffer.from(url.split(",")[1], "base64");
 }
 
+function countStoredFiles(page) {
+  return page.evaluate(async () => {
+    const waitForResult = (request) =>
+      new Promise((resolve) => request.addEventListener("success", () => resolve(request.result)));
+    const [entry] = await indexedDB.databases();
+    if (!entry) return 0;
+    const database = await waitForResult(indexedDB.open(entry.name));
+    return waitForResult(database.transaction("files").objectStore("files").count());
+  });
+}
+
 async function readLastContent(user, roomId) {
   return (await user.callApi("GET", `/rooms/${roomId}/messages?dir=b&limit=1`)).chunk[0].content;
 }
@@ -35,6 +46,8 @@ test("a photo is shrunk, is announced during a split, and arrives after a restar
   const photo = await drawPhoto(senderPage, 4000, 3000);
   await attachFile(senderPage, "bridge.jpeg", "image/jpeg", photo);
   await waitUntil("the reader's server has the message", async () => (await reader.readBodies(roomId)).length === 1);
+  await findMessage(senderPage, "bridge.jpg").getByText("2 of 2 servers. The file stays on your server").waitFor();
+  assert.equal(await senderPage.getByText("held by").count(), 0);
   const { info } = await readLastContent(reader, roomId);
   assert.deepEqual([info.w, info.h, info.thumbnail_info.w], [1600, 1200, 320]);
   assert.ok(info.size < photo.length / 4, `${info.size} of ${photo.length} bytes`);
@@ -75,4 +88,78 @@ test("a voice note is recorded and played, and an SVG file is only saved", async
   const navigation = message.getByRole("link").evaluate((link) => location.assign(link.href));
   await Promise.all([readerPage.waitForEvent("download"), navigation]);
   assert.equal(await readerPage.evaluate(() => localStorage.executed), undefined);
+});
+
+test("a photo that the browser cannot decode is refused, with or without a type", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Formats");
+  const page = await pages.openRoom(user, "Formats");
+  const photo = Buffer.from("\0\0\0\x18ftypheic Exif GPS");
+  await attachFile(page, "typed", "image/heic", photo);
+  await attachFile(page, "untyped.HEIC", "application/octet-stream", photo);
+  for (const name of ["untyped.HEIC", /^typed/]) {
+    await findMessage(page, name).getByText("cannot remove its location").waitFor();
+  }
+  assert.deepEqual(await user.readBodies(roomId), []);
+});
+
+test("a waiting photo outlasts the end of the login, and is sent before a later text", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Waiting");
+  const page = await pages.openRoom(user, "Waiting");
+  page.link.setUp(false);
+  await attachFile(page, "well.jpg", "image/jpeg", await drawPhoto(page, 64, 48));
+  await sendText(page, "caption");
+  await waitUntil("the photo is stored", async () => (await countStoredFiles(page)) === 1);
+  await user.callApi("POST", "/logout/all", {});
+  page.link.setUp(true);
+  await page.getByText("Your login has ended").waitFor();
+  await submitLogin(page, user.id, PASSWORD);
+  await findMessage(page, "caption").getByText("Saved").waitFor();
+  const reader = await pages.cluster.logInUser(0, user.id);
+  assert.deepEqual(await reader.readBodies(roomId), ["well.jpg", "caption"]);
+  await waitUntil("the photo is deleted", async () => (await countStoredFiles(page)) === 0);
+});
+
+test("two later tabs send the upload of a discarded tab once, and show a file that was not stored as lost", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Discarded");
+  const page = await pages.openRoom(user, "Discarded");
+  page.link.setUp(false);
+  await attachFile(page, "stored.txt", "text/plain", Buffer.from("a"));
+  await waitUntil("the file is stored", async () => (await countStoredFiles(page)) === 1);
+  await page.evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("the quota is exceeded", "QuotaExceededError");
+    };
+  });
+  await attachFile(page, "unstored.txt", "text/plain", Buffer.from("b"));
+  await findMessage(page, "unstored.txt").waitFor();
+  const tabs = [await page.context().newPage(), await page.context().newPage()];
+  for (const tab of tabs) await tab.goto(page.url());
+  await page.close();
+  page.link.setUp(true);
+  for (const tab of tabs) await findMessage(tab, "unstored.txt").getByText("Attach it again").waitFor();
+  await sendText(tabs[0], "last");
+  await findMessage(tabs[0], "last").getByText("Saved").waitFor();
+  assert.deepEqual(await user.readBodies(roomId), ["stored.txt", "last"]);
+});
+
+test("with a full storage quota, a text stays in the composer and a file is refused", async () => {
+  const [user] = await pages.registerUsers(0);
+  await user.createRoom("Quota");
+  const page = await pages.openRoom(user, "Quota");
+  await page.evaluate(() => {
+    for (const key of Object.keys(localStorage)) if (key.startsWith("weft.cache")) localStorage.removeItem(key);
+    for (let length = 1 << 23; length > 0; length >>= 1) {
+      try {
+        localStorage.setItem(`filler${length}`, "x".repeat(length));
+      } catch {}
+    }
+  });
+  await sendText(page, "kept");
+  await page.locator("#composer").getByText("no space left").waitFor();
+  assert.equal(await page.locator("#draft").inputValue(), "kept");
+  await attachFile(page, "list.txt", "text/plain", Buffer.from("a"));
+  await findMessage(page, "list.txt").getByText("no space left").waitFor();
 });

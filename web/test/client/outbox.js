@@ -22,6 +22,23 @@ test("a message whose response was lost is sent once after the login expires", a
   assert.deepEqual(await reader.readBodies(roomId), ["ok", "ok", "last"]);
 });
 
+test("after the login expires, a message is sent although another device has sent the same text", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Repeated");
+  const page = await pages.openRoom(user, "Repeated");
+  page.link.setUp(false);
+  await user.sendText(roomId, "Yes");
+  await sendText(page, "Yes");
+  await user.callApi("POST", "/logout/all", {});
+  page.link.setUp(true);
+  await page.getByText("Your login has ended").waitFor();
+  await submitLogin(page, user.id, PASSWORD);
+  await sendText(page, "last");
+  await findMessage(page, "last").getByText("Saved").waitFor();
+  const reader = await pages.cluster.logInUser(0, user.id);
+  assert.deepEqual(await reader.readBodies(roomId), ["Yes", "Yes", "last"]);
+});
+
 test("a refused message stays refused after a reload, and can be edited", async () => {
   const [owner, user] = await pages.registerUsers(0, 0);
   const roomId = await owner.createRoom("Refusal", user);

@@ -1,6 +1,7 @@
 import { InputError } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { toText } from "./events.js";
+import { deleteAllFiles } from "./file-storage.js";
 import { deleteValues, endSession, ownUserId, startSession } from "./storage.js";
 
 const TOKEN_STAGE = "m.login.registration_token";
@@ -51,7 +52,8 @@ export async function registerUser(username, password, token) {
 /** Deletes the login and the user's data from this device, whether or not the server answers. */
 export async function logOut() {
   const request = callApi("POST", "/logout", {});
-  deleteValues("outbox", "draft");
+  deleteValues("outbox", "upload", "draft");
+  void deleteAllFiles();
   history.replaceState(null, "", "/");
   endSession();
   await request.catch(() => endSession("loggedOutLocally"));

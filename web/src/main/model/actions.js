@@ -68,52 +68,6 @@ export function startJoin(addressText, name = "", serverName = "") {
   });
 }
 
-/**
- * Opens the direct room with `userId`, and creates it if there is none that both can still use.
- * @param {string} userId
- */
-export async function openDirectRoom(userId) {
-  if (userId === ownUserId) throw new InputError("ownUserId");
-  for (const room of listDirectRoomIds(userId).flatMap((roomId) => store.rooms.get(roomId) ?? [])) {
-    if (room.section !== "join") continue;
-    const member = await callApi("GET", encodePath`/rooms/${room.id}/state/m.room.member/${userId}`);
-    if (["join", "invite"].includes(member.membership)) return store.selectRoom(room.id);
-  }
-  const invite = [...store.rooms.values()].find((room) => findDirectInviter(room) === userId);
-  if (invite) return acceptInvite(invite);
-  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId] };
-  const { room_id: roomId } = await callApi("POST", "/createRoom", options);
-  store.selectRoom(roomId);
-  await addDirectRoom(userId, roomId);
-}
-
-/** @param {Room} room */
-export async function acceptInvite(room) {
-  const inviterId = findDirectInviter(room);
-  startJoin(room.id, room.getName());
-  if (inviterId) await addDirectRoom(inviterId, room.id);
-}
-
-/** @param {Room} room */
-function findDirectInviter(room) {
-  const member = room.getOwnMemberEvent();
-  return room.section === "invite" && member?.content.is_direct === true ? member.sender : undefined;
-}
-
-/** @param {string} userId */
-function listDirectRoomIds(userId) {
-  return [store.directRoomIds[userId]].flat().filter((roomId) => typeof roomId === "string");
-}
-
-/**
- * @param {string} userId
- * @param {string} roomId
- */
-function addDirectRoom(userId, roomId) {
-  store.directRoomIds = { ...store.directRoomIds, [userId]: [...new Set([roomId, ...listDirectRoomIds(userId)])] };
-  return callApi("PUT", encodePath`/user/${ownUserId}/account_data/m.direct`, store.directRoomIds);
-}
-
 /** @param {Room} room */
 export function leaveRoom(room) {
   return callApi("POST", encodePath`/rooms/${room.id}/leave`, {});
@@ -126,6 +80,7 @@ export function leaveRoom(room) {
 export async function forgetRoom(room) {
   await callApi("POST", encodePath`/rooms/${room.id}/forget`, {});
   for (const message of store.outbox.listMessages(room)) store.outbox.removeMessage(message);
+  for (const upload of store.uploads.listUploads(room.id)) store.uploads.removeUpload(upload);
   room.setDraft("");
   store.removeRoom(room.id);
 }

@@ -13,6 +13,7 @@ const MAX_HOLDERS_INTERVAL_MILLIS = 10_000;
  * @typedef {object} RoomStatus
  * @property {number} server_ts
  * @property {number} server_count
+ * @property {string} server_set_id changes when a server joins or leaves
  * @property {number} event_count
  * @property {number} pending_event_count
  * @property {boolean} recovering
@@ -30,6 +31,8 @@ export class RoomNetwork {
   #statusTask = new Task(STATUS_INTERVAL_MILLIS);
   /** @type {{index: number, count: number}[]} the holders of the user's messages, by arrival index */
   #holderCounts = [];
+  /** The set of servers among which #holderCounts were counted. */
+  #serverSetId = "";
   #polledIndex = -1;
   #holdersTask = new Task();
   #room;
@@ -76,6 +79,11 @@ export class RoomNetwork {
     this.receivedCount =
       status.pending_event_count > 0 ? this.receivedCount + status.event_count - previous.event_count : 0;
     if (status.unreachable.length < previous.unreachable.length) this.#resetHoldersInterval();
+    if (status.server_set_id !== this.#serverSetId) {
+      this.#serverSetId = status.server_set_id;
+      this.#holderCounts = [];
+      this.#resetHoldersInterval();
+    }
     this.status = status;
     this.#statusRequestMillis = requestMillis;
   }
@@ -88,6 +96,7 @@ export class RoomNetwork {
       "GET",
       encodePath`/_weft/client/v1/rooms/${this.#room.id}/holders/${event.event_id}`,
     );
+    if (response.server_set_id !== this.#serverSetId) return;
     const index = getArrivalIndex(event);
     // A holder that has become unreachable is not counted again, but still holds the message.
     const count = Math.max(this.getHolders(event).holderCount, response.holder_count);

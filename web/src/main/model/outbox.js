@@ -8,12 +8,13 @@ import { Task } from "./task.js";
 
 const OWN_MESSAGES_FILTER = JSON.stringify({ types: ["m.room.message"], senders: [ownUserId] });
 const CHECK_INTERVAL_MILLIS = 1000;
+/** The property of a message's content that holds its transaction ID. */
+const ID_PROPERTY = "org.dunmore.weft.transaction_id";
 
 /**
  * @typedef {object} Attempt
  * @property {string} [deviceId]
  * @property {number} arrivalIndex the last arrival that the sync had delivered before the attempt
- * @property {string[]} earlierIds the events of earlier messages that the sync had not delivered yet
  *
  * @typedef {object} OutgoingMessage
  * @property {string} transactionId
@@ -49,9 +50,8 @@ export class Outbox {
    * @param {string} text
    * @param {MatrixEvent["content"]} [attachment]
    */
-  addMessage(roomId, text, attachment) {
+  addMessage(roomId, text, attachment, transactionId = createTransactionId()) {
     // One key for each message, so that two tabs cannot overwrite each other's messages.
-    const transactionId = createTransactionId();
     writeValue("outbox", transactionId, { transactionId, roomId, text, attachment });
     this.#readMessages();
   }
@@ -70,13 +70,14 @@ export class Outbox {
     return this.messages.filter((message) => message.roomId === room.id && !this.#isInTimeline(message));
   }
 
-  startRequests() {
+  /** @param {(message: OutgoingMessage) => boolean} isDelayed whether a message must not be sent yet */
+  startRequests(isDelayed) {
     for (const message of this.messages) {
       if (this.#isInTimeline(message)) {
         this.removeMessage(message);
       } else if (message.eventId) {
         this.#trackSavedMessage(message, message.eventId);
-      } else if (!message.isRefused) {
+      } else if (!message.isRefused && !isDelayed(message)) {
         const task = this.#sendTasksByRoomId.get(message.roomId) ?? new Task();
         this.#sendTasksByRoomId.set(message.roomId, task);
         task.startIfDue(() => this.#sendMessage(message));
@@ -96,14 +97,12 @@ export class Outbox {
     const { roomId, transactionId, text, firstAttempt } = message;
     if (!firstAttempt) {
       const arrivalIndex = this.#rooms.get(roomId)?.unread.lastArrival.index ?? Number.MAX_SAFE_INTEGER;
-      const earlierIds = this.messages.flatMap(({ eventId }) => eventId ?? []);
-      this.#updateMessage(message, { firstAttempt: { deviceId: session?.device_id, arrivalIndex, earlierIds } });
+      this.#updateMessage(message, { firstAttempt: { deviceId: session?.device_id, arrivalIndex } });
     }
     try {
       const path = encodePath`/rooms/${roomId}/send/m.room.message/${transactionId}`;
-      const eventId =
-        (await this.#findEarlierCopy(message)) ??
-        (await callApi("PUT", path, message.attachment ?? { msgtype: "m.text", body: text })).event_id;
+      const content = { ...(message.attachment ?? { msgtype: "m.text", body: text }), [ID_PROPERTY]: transactionId };
+      const eventId = (await this.#findEarlierCopy(message)) ?? (await callApi("PUT", path, content)).event_id;
       this.#updateMessage(message, { eventId, failure: undefined });
     } catch (error) {
       const failure = requireApiError(error);
@@ -117,7 +116,7 @@ export class Outbox {
    * A transaction ID is valid for one device. After a new login, the history tells whether an earlier attempt succeeded.
    * @param {OutgoingMessage} message
    */
-  async #findEarlierCopy({ roomId, text, firstAttempt }) {
+  async #findEarlierCopy({ roomId, transactionId, firstAttempt }) {
     if (!firstAttempt || firstAttempt.deviceId === session?.device_id) return undefined;
     for (let token = ""; ; ) {
       /** @type {{chunk: MatrixEvent[], end?: string}} */
@@ -125,11 +124,9 @@ export class Outbox {
         "GET",
         encodePath`/rooms/${roomId}/messages?dir=b&limit=20&filter=${OWN_MESSAGES_FILTER}&from=${token}`,
       );
-      const candidates = page.chunk.filter((event) => getArrivalIndex(event) > firstAttempt.arrivalIndex);
-      const copy = candidates.find(
-        (event) => event.content.body === text && !firstAttempt.earlierIds.includes(event.event_id),
-      );
-      if (copy || candidates.length < page.chunk.length || !page.end) return copy?.event_id;
+      const copy = page.chunk.find((event) => event.content[ID_PROPERTY] === transactionId);
+      const hasEarlierArrival = page.chunk.some((event) => getArrivalIndex(event) <= firstAttempt.arrivalIndex);
+      if (copy || hasEarlierArrival || !page.end) return copy?.event_id;
       token = page.end;
     }
   }

@@ -5,16 +5,23 @@ const THUMBNAIL_SIDE_PIXELS = 320;
 const JPEG_QUALITY = 0.75;
 
 /** A conversion would lose the animation of a GIF file and the precision of a drawing. */
-const PHOTO_TYPE = /^image\/(jpeg|png|webp|avif|heic|heif|bmp)$/;
+const PHOTO_TYPE = /^image\/(jpeg|png|webp|avif|hei[cf](-sequence)?|bmp|tiff|jxl)$/;
+/** A browser gives no type to a format that its operating system does not know. */
+const PHOTO_NAME = /\.(jpe?g|jfif|png|webp|avif|hei[cf]|hif|tiff?|jxl|dng|cr[23]|nef|arw|orf|raf|rw2)$/i;
+
+/** The browser cannot decode a photo, so its metadata cannot be removed. */
+export class PhotoFormatError extends Error {}
 
 /**
  * Returns a smaller copy of a photo and its thumbnail, both without metadata such as the location. Returns null for
- * any other file, and if the browser cannot decode it.
+ * any other file.
  * @param {File} file
  */
 export async function shrinkPhoto(file) {
-  const bitmap = PHOTO_TYPE.test(file.type) ? await createImageBitmap(file).catch(() => null) : null;
-  if (!bitmap) return null;
+  if (!PHOTO_TYPE.test(file.type) && !PHOTO_NAME.test(file.name)) return null;
+  const bitmap = await createImageBitmap(file).catch((cause) => {
+    throw new PhotoFormatError(`the browser cannot decode ${file.name}`, { cause });
+  });
   try {
     return {
       photo: await scaleBitmap(bitmap, PHOTO_SIDE_PIXELS),

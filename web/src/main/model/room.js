@@ -49,11 +49,12 @@ export class Room {
 
   getName() {
     const userIds = this.section === "invite" ? [toText(this.getOwnMemberEvent()?.sender)] : this.heroIds;
-    return (
-      toText(this.state.getContent("m.room.name").name).trim().slice(0, MAX_NAME_LENGTH) ||
-      this.state.getAlias() ||
-      userIds.map((userId) => this.getDisplayName(userId) || userId).join(", ")
-    );
+    return this.getExplicitName() || userIds.map((userId) => this.getDisplayName(userId) || userId).join(", ");
+  }
+
+  /** Returns the room's name or else its alias, or an empty string. */
+  getExplicitName() {
+    return toText(this.state.getContent("m.room.name").name).trim().slice(0, MAX_NAME_LENGTH) || this.state.getAlias();
   }
 
   /** @param {string} userId */
@@ -68,7 +69,11 @@ export class Room {
   /** @param {string} text */
   setDraft(text) {
     this.draftText = text;
-    writeValue("draft", this.id, text || null);
+    try {
+      writeValue("draft", this.id, text || null);
+    } catch {
+      // The storage quota is exceeded. The draft stays in memory, and sending it reports the error.
+    }
     notifyChange();
   }
 

@@ -1,5 +1,6 @@
 /** @import { Section } from "./room.js" */
 /** @import { Search } from "./search.js" */
+import { sleepMillis } from "./api.js";
 import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
 import { notifyChange } from "./changes.js";
 import { Joins } from "./joins.js";
@@ -7,7 +8,7 @@ import { Outbox } from "./outbox.js";
 import { Room } from "./room.js";
 import { ownUserId } from "./storage.js";
 import { SyncLoop } from "./sync.js";
-import { Uploads } from "./uploads.js";
+import { Uploads } from "./upload-queue.js";
 
 /** Delayed requests start, and durations on the screen advance, at this interval. */
 const TICK_INTERVAL_MILLIS = 500;
@@ -21,8 +22,6 @@ class Store {
   joins = new Joins(this.rooms);
   sync = new SyncLoop();
   hasSynced = false;
-  /** @type {Record<string, unknown>} the content of m.direct: the IDs of the direct rooms with each user */
-  directRoomIds = {};
   /** The selected tab of the open room. */
   panel = "chat";
   /** @type {Search | undefined} the latest search of messages and people */
@@ -37,7 +36,16 @@ class Store {
     document.addEventListener("visibilitychange", () => (document.hidden ? this.#saveRooms() : notifyChange()));
     setInterval(notifyChange, TICK_INTERVAL_MILLIS);
     setInterval(() => this.#saveRooms(), SAVE_INTERVAL_MILLIS);
+    this.uploads.resumeUploads();
     this.sync.runLoop((response) => this.#applySync(response));
+  }
+
+  /** Returns once the rooms are known, or throws the error of the initial sync. */
+  async waitForSync() {
+    while (!this.hasSynced) {
+      if (this.sync.failure) throw this.sync.failure;
+      await sleepMillis(TICK_INTERVAL_MILLIS);
+    }
   }
 
   getOpenRoom() {
@@ -72,7 +80,8 @@ class Store {
   /** Call it after each render, when the timeline's viewport is known. */
   startRequests() {
     this.joins.removeFinishedEntries();
-    this.outbox.startRequests();
+    if (this.sync.failure) this.uploads.restartOrderTimeouts();
+    this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
     if (!room || document.hidden) return;
@@ -99,9 +108,6 @@ class Store {
         this.#applyRoomUpdate(roomId, section, update);
       }
     }
-    for (const event of response.account_data?.events ?? []) {
-      if (event.type === "m.direct") this.directRoomIds = event.content;
-    }
     // A large initial sync takes several responses. It has ended when one confirms no further room.
     const unconfirmedRooms = this.#listUnconfirmedRooms();
     if (this.hasSynced && unconfirmedRooms.length === unconfirmedCount) {
@@ -126,7 +132,9 @@ class Store {
     this.rooms.set(roomId, room);
     // After a kick or a ban, the room stays listed with the cause until the user dismisses it.
     const hasLeft = section === "leave" && (room.getOwnMemberEvent()?.sender ?? ownUserId) === ownUserId;
-    if (hasLeft && this.outbox.listMessages(room).every((message) => message.eventId)) this.removeRoom(roomId);
+    const hasUnsent =
+      this.uploads.listUploads(roomId).length > 0 || this.outbox.listMessages(room).some(({ eventId }) => !eventId);
+    if (hasLeft && !hasUnsent) this.removeRoom(roomId);
   }
 
   #listUnconfirmedRooms() {

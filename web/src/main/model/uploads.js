@@ -1,6 +1,5 @@
-/** @import { Outbox } from "./outbox.js" */
 /** @import { ScaledPhoto } from "./photos.js" */
-import { ApiError, callApi, createTransactionId, encodePath, sleepMillis } from "./api.js";
+import { ApiError, callApi, encodePath, sleepMillis } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { shrinkPhoto } from "./photos.js";
 import { session } from "./storage.js";
@@ -17,29 +16,38 @@ export class FileSizeError extends Error {
   }
 }
 
-/** A file on its way to the server. It exists only in this tab, until its message enters the outbox. */
+/**
+ * @typedef {object} UploadRecord
+ * @property {string} id the transaction ID of the file's message
+ * @property {string} roomId
+ * @property {string} name
+ * @property {number} [voiceMillis] the duration, if the file is a voice note
+ */
+
+/** A file on its way to the server, until its message enters the outbox. */
 export class Upload {
-  id = createTransactionId();
+  /** When it was queued, or the connection last failed, by `performance.now()`. */
+  queuedMillis = performance.now();
   controller = new AbortController();
   sentFraction = 0;
   isRetrying = false;
   /** @type {unknown} the cause of a permanent failure */
   error = null;
 
-  /**
-   * @param {string} roomId
-   * @param {File} file
-   * @param {number} [voiceMillis] the duration, if the file is a voice note
-   */
-  constructor(roomId, file, voiceMillis) {
+  /** @param {UploadRecord} record */
+  constructor({ id, roomId, name, voiceMillis }) {
+    this.id = id;
     this.roomId = roomId;
-    this.file = file;
+    this.name = name;
     this.voiceMillis = voiceMillis;
   }
 
-  /** Uploads the file, and returns the content of its message. */
-  async createContent() {
-    const { file, voiceMillis: duration } = this;
+  /**
+   * Uploads `file`, and returns the content of its message.
+   * @param {File} file
+   */
+  async createContent(file) {
+    const duration = this.voiceMillis;
     const scaled = await shrinkPhoto(file);
     if (scaled) {
       const body = `${file.name.replace(/\.[^.]*$/, "")}.jpg`;
@@ -110,49 +118,6 @@ export class Upload {
       request.responseType = "json";
       request.send(blob);
     });
-  }
-}
-
-/** The unfinished and refused uploads of this tab. They run one at a time, in order. */
-export class Uploads {
-  /** @type {Upload[]} */
-  items = [];
-  #lastResult = Promise.resolve();
-  #outbox;
-
-  /** @param {Outbox} outbox */
-  constructor(outbox) {
-    this.#outbox = outbox;
-    addEventListener("beforeunload", (event) => {
-      if (session && this.items.some((upload) => !upload.error)) event.preventDefault();
-    });
-  }
-
-  /** @param {Upload} upload */
-  addUpload(upload) {
-    this.items.push(upload);
-    this.#lastResult = this.#lastResult.then(() => this.#runUpload(upload));
-    notifyChange();
-  }
-
-  /** @param {Upload} upload */
-  removeUpload(upload) {
-    upload.controller.abort();
-    this.items = this.items.filter((item) => item !== upload);
-    notifyChange();
-  }
-
-  /** @param {Upload} upload */
-  async #runUpload(upload) {
-    try {
-      const content = await upload.createContent();
-      upload.controller.signal.throwIfAborted();
-      this.#outbox.addMessage(upload.roomId, content.body, content);
-      this.removeUpload(upload);
-    } catch (error) {
-      upload.error = error;
-      notifyChange();
-    }
   }
 }
 

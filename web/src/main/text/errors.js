@@ -1,6 +1,8 @@
 /** @import { TextKey } from "./translate.js" */
 import { InputError } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
+import { LostFileError } from "../model/file-storage.js";
+import { PhotoFormatError } from "../model/photos.js";
 import { getText } from "./translate.js";
 
 /** @type {Record<string, TextKey | undefined>} */
@@ -34,6 +36,9 @@ export function describeError(error) {
   /** @type {TextKey} */
   let key = "unexpectedError";
   if (error instanceof InputError) key = error.textKey;
+  if (error instanceof PhotoFormatError) key = "photoUnreadable";
+  if (error instanceof LostFileError) key = "fileLost";
+  if (error instanceof DOMException && error.name === "QuotaExceededError") key = "deviceFull";
   if (error instanceof ApiError) key = KEYS_BY_ERROR_CODE[error.body.errcode] ?? KEYS_BY_STATUS[error.status] ?? key;
   return { summary: getText(key), detail: GENERAL_KEYS.includes(key) && error instanceof Error ? error.message : "" };
 }

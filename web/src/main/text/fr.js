@@ -89,6 +89,8 @@ export const FRENCH = {
   heldByAll: "Enregistré ; présent sur les {count} serveurs",
   heldBySome: "Enregistré ; présent sur {holders} des {count} serveurs",
   heldByAtLeast: "Enregistré ; présent sur au moins {holders} des {count} serveurs",
+  fileAnnounced:
+    "Enregistré ; annoncé à au moins {holders} des {count} serveurs. Le fichier reste sur votre serveur tant que personne ne l’ouvre",
   hiddenBySeal: "Masqué : personne d’autre ne voit ce message",
   youAreSealed:
     "Un modérateur a masqué votre compte ou votre serveur. Personne ne voit vos nouveaux messages dans ce salon.",
@@ -125,6 +127,7 @@ export const FRENCH = {
   unreachableSince: "{unreachable} serveur sur {count} injoignable depuis {time}",
   unreachableFirstSince: "{unreachable} serveurs sur {count} injoignables, le premier depuis {time}",
   sinceTime: "depuis {time} ({duration})",
+  inviteUndelivered: "{user} ne peut pas lire cette discussion : {state}",
   recovering:
     "Ce serveur a perdu des données récentes et les récupère auprès des autres serveurs. Des messages peuvent manquer.",
   catchingUp: "Rattrapage des événements : {received} sur {total}",
@@ -184,6 +187,7 @@ export const FRENCH = {
   serverBusy: "Votre serveur est occupé. Réessayez dans un instant.",
   serverNotReady: "Votre serveur démarre ou rattrape son retard.",
   diskFull: "Le disque de votre serveur est plein. Prévenez son responsable.",
+  deviceFull: "Ce navigateur n’a plus de place pour les messages non envoyés. Libérez de l’espace et réessayez.",
   otherServerUnreachable: "L’autre serveur est injoignable. Réessayez quand la liaison sera rétablie.",
   forbidden: "Vous n’en avez pas l’autorisation.",
   notFound: "Rien n’a été trouvé à cette adresse. Vérifiez-la ou utilisez la recherche.",
@@ -202,17 +206,21 @@ export const FRENCH = {
   ownUserId: "C’est votre propre adresse.",
   invalidRoomAddress: "Une adresse de salon est un seul mot sans espaces, par exemple eau.",
   addressInUse: "Un autre salon a déjà cette adresse.",
+  joinIsRunning: "Vous êtes en train de rejoindre cette discussion. Elle apparaîtra dans votre liste.",
   missingRoomName: "Donnez un nom au salon.",
 
   allowMicrophone: "Autorisez cette page à utiliser le microphone.",
   attachFile: "Joindre une photo ou un fichier",
   download: "Télécharger",
+  fileLost: "Cet appareil n’a plus le fichier. Joignez-le à nouveau.",
   fileTooLarge: "Ce fichier est trop volumineux. La limite est de {size}.",
   fileTooLargeToFetch: "Ce fichier dépasse la taille que votre serveur accepte.",
   fileWillCome: "Ce fichier n’est pas encore là. Il arrivera dès que la connexion le permettra.",
   loadingFile: "Chargement du fichier…",
   noMicrophone: "Le microphone n’est pas disponible.",
   noPreview: "Aucun aperçu",
+  photoUnreadable:
+    "Ce navigateur ne peut pas lire cette photo, ni donc en retirer la position. Envoyez une copie JPEG, ou l’original dans un fichier ZIP.",
   play: "Lire",
   quotaExceeded:
     "Il n’y a plus de place pour vos fichiers. Supprimez-en d’anciens, ou contactez le responsable du serveur.",

@@ -60,6 +60,6 @@ function DisplayNameForm() {
 }
 
 function confirmLogout() {
-  if (store.outbox.messages.every((message) => message.eventId)) return logOut();
+  if (store.uploads.items.length === 0 && store.outbox.messages.every((message) => message.eventId)) return logOut();
   return showConfirmation({ question: getText("confirmLogout"), label: "logOut", action: logOut });
 }

@@ -3,6 +3,7 @@
 /** @import { Room } from "../model/room.js" */
 import { redactEvent } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
+import { toMediaUri } from "../model/downloads.js";
 import { isRedacted } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
@@ -63,7 +64,7 @@ function Message({ room, event, displayName, canRedact, arrivalTime, ...delivery
         : null,
       event.unsigned?.["org.dunmore.weft.concurrent_with_ban"] && renderLabel("error", getText("concurrentWithBan")),
       !isRedacted(event) && [
-        renderHolders(delivery),
+        renderHolders(event, delivery),
         canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
       ],
     ),
@@ -108,11 +109,18 @@ function renderSendState(room, { failure, isRefused, isHidden, eventId }) {
   return failure || store.sync.failure ? renderLabel("warning", getText("notConfirmed")) : getText("sending");
 }
 
-/** @param {Delivery} delivery */
-function renderHolders({ holderCount, isLowerBound, serverCount: count = 1 }) {
+/**
+ * @param {MatrixEvent} event
+ * @param {Delivery} delivery
+ */
+function renderHolders(event, { holderCount, isLowerBound, serverCount: count = 1 }) {
   if (holderCount === undefined) return null;
-  if (holderCount >= count)
-    return h("span", { class: "delivered" }, getText(count > 1 ? "heldByAll" : "saved", { count }));
+  if (count === 1) return h("span", null, getText("saved"));
+  if (toMediaUri(event.content.url)) {
+    const text = getText("fileAnnounced", { holders: holderCount, count });
+    return holderCount < count ? renderLabel("warning", text) : h("span", null, text);
+  }
+  if (holderCount >= count) return h("span", { class: "delivered" }, getText("heldByAll", { count }));
   return renderLabel(
     "warning",
     getText(isLowerBound ? "heldByAtLeast" : "heldBySome", { holders: holderCount, count }),

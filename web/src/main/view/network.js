@@ -1,7 +1,20 @@
 /** @import { Room } from "../model/room.js" */
+/** @import { TextKey } from "../text/translate.js" */
+import { MEMBER_TYPE } from "../model/events.js";
+import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
 import { Fragment, h } from "./preact.js";
+
+/** @type {Record<string, TextKey | undefined>} by the state of an undelivered invite */
+export const INVITE_LABELS = {
+  sending: "inviteSending",
+  inbox_full: "inviteSending",
+  unreachable: "inviteUnreachable",
+  unknown_server: "inviteUnknownServer",
+  unknown_user: "inviteUnknownUser",
+  dropped: "inviteDropped",
+};
 
 /**
  * Returns nothing without a connection, because the last status may no longer be true.
@@ -17,6 +30,9 @@ export function NetworkBanners({ room }) {
   if (!status) return null;
   const { server_count: count, pending_event_count: pendingCount } = status;
   const unreachable = status.unreachable.filter((entry) => !entry.invited);
+  const invite = status.undelivered_invites?.find(
+    ({ user_id: userId }) => room.state.getEvent(MEMBER_TYPE, userId)?.sender === ownUserId,
+  );
   const received = room.network.receivedCount;
   const total = received + pendingCount;
   return h(
@@ -31,6 +47,15 @@ export function NetworkBanners({ room }) {
           unreachable: unreachable.length,
           count,
           time: formatTime(Math.min(...unreachable.map((entry) => entry.since_ts))),
+        }),
+      ),
+    invite &&
+      h(
+        "p",
+        { id: "undelivered-invite", class: "banner warning", role: "status" },
+        getText("inviteUndelivered", {
+          user: invite.user_id,
+          state: getText(INVITE_LABELS[invite.state] ?? "inviteSending"),
         }),
       ),
     pendingCount > 0 &&

@@ -1,6 +1,7 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
-import { changeMembership, leaveRoom, openDirectRoom, parseUserId } from "../model/actions.js";
+import { changeMembership, leaveRoom, parseUserId } from "../model/actions.js";
+import { openDirectRoom } from "../model/direct-rooms.js";
 import { getServerName } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
@@ -8,21 +9,13 @@ import { getText } from "../text/translate.js";
 import { Button, Field, Form, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
 import { renderServerActions, renderUserActions } from "./moderation.js";
+import { INVITE_LABELS } from "./network.js";
 import { h, useState } from "./preact.js";
 import { UserField } from "./room-forms.js";
 import { getRoomTitle } from "./room-list.js";
 
 const MAX_ROWS = 100;
 const SEAL_LABELS = /** @type {const} */ ({ none: false, automatic: "labelAutoSealed", manual: "labelSealed" });
-/** @type {Record<string, TextKey | undefined>} by the state of an undelivered invite */
-const INVITE_LABELS = {
-  sending: "inviteSending",
-  inbox_full: "inviteSending",
-  unreachable: "inviteUnreachable",
-  unknown_server: "inviteUnknownServer",
-  unknown_user: "inviteUnknownUser",
-  dropped: "inviteDropped",
-};
 
 /**
  * Lists a room's people and servers, with the actions that the user's power permits.

@@ -1,6 +1,7 @@
 /** @import { PublicRoom } from "../model/directory.js" */
 /** @import { TextKey } from "../text/translate.js" */
-import { createRoom, listKnownUserIds, openDirectRoom, parseUserId, startJoin } from "../model/actions.js";
+import { createRoom, listKnownUserIds, parseUserId, startJoin } from "../model/actions.js";
+import { openDirectRoom } from "../model/direct-rooms.js";
 import { DirectorySearch } from "../model/directory.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";

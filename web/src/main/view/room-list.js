@@ -1,6 +1,7 @@
 /** @import { PendingJoin } from "../model/joins.js" */
 /** @import { Room } from "../model/room.js" */
-import { acceptInvite, leaveRoom } from "../model/actions.js";
+import { leaveRoom } from "../model/actions.js";
+import { acceptInvite } from "../model/direct-rooms.js";
 import { toText } from "../model/events.js";
 import { store } from "../model/store.js";
 import { formatDuration, formatNumber, getText } from "../text/translate.js";
@@ -33,7 +34,9 @@ export function RoomList() {
 /** @param {{room: Room, title: string}} entry */
 function renderRoom({ room, title }) {
   const isOpen = room === store.getOpenRoom();
-  const hasRefusal = store.outbox.messages.some((message) => message.roomId === room.id && message.isRefused);
+  const hasRefusal =
+    store.outbox.messages.some((message) => message.roomId === room.id && message.isRefused) ||
+    store.uploads.listUploads(room.id).some((upload) => upload.error);
   return h(
     "li",
     { key: room.id },

@@ -1,5 +1,5 @@
 /** @import { SearchResult } from "../model/search.js" */
-import { openDirectRoom } from "../model/actions.js";
+import { openDirectRoom } from "../model/direct-rooms.js";
 import { Search } from "../model/search.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";

@@ -25,7 +25,7 @@ export function TimelineView({ room }) {
       h("ol", { id: "timeline", "aria-live": timeline.anchor ? "off" : "polite" }, [
         ...timeline.events.flatMap((event) => renderRows(room, event)),
         ...store.outbox.listMessages(room).map((message) => renderOutgoingMessage(room, message)),
-        ...store.uploads.items.filter((upload) => upload.roomId === room.id).map(renderUpload),
+        ...store.uploads.listUploads(room.id).map(renderUpload),
       ]),
       timeline.edges.f && h("p", { class: "edge detail" }, getText(edgeKey)),
     ),

@@ -1,7 +1,8 @@
 /** @import { Room } from "../model/room.js" */
+/** @import { Upload } from "../model/uploads.js" */
 import { ApiError } from "../model/api.js";
 import { store } from "../model/store.js";
-import { FileSizeError, Upload } from "../model/uploads.js";
+import { FileSizeError } from "../model/uploads.js";
 import { formatByteCount, getText } from "../text/translate.js";
 import { Button, ErrorText } from "./controls.js";
 import { Fragment, h, useEffect, useRef, useState } from "./preact.js";
@@ -18,7 +19,7 @@ export const CAN_RECORD = Boolean(navigator.mediaDevices && globalThis.MediaReco
  * @param {number} [voiceMillis]
  */
 function sendFile(room, file, voiceMillis) {
-  store.uploads.addUpload(new Upload(room.id, file, voiceMillis));
+  store.uploads.addUpload(room.id, file, voiceMillis);
   room.timeline.jumpToEvent("");
 }
 
@@ -101,7 +102,7 @@ export function renderUpload(upload) {
   return h(
     "li",
     { key: upload.id, class: "message own" },
-    h("p", { class: "text", dir: "auto" }, upload.voiceMillis === undefined ? upload.file.name : getText("voiceNote")),
+    h("p", { class: "text", dir: "auto" }, upload.voiceMillis === undefined ? upload.name : getText("voiceNote")),
     error ? renderRefusal(error) : h("progress", { value: upload.sentFraction, "aria-label": getText("sending") }),
     h(
       "footer",

@@ -63,17 +63,30 @@ final class StatusSummary {
         } else if (reachableCount == 0) {
             addLine(
                     "bad",
-                    "Cut off from all other servers {}.",
-                    Html.formatPeriod(outageStarts.getLast(), status.time()));
+                    "Cut off from all other servers {}: {}.",
+                    Html.formatPeriod(outageStarts.getLast(), status.time()),
+                    listUnreachableNames());
         } else {
             addLine(
                     "bad",
-                    "{} of {} unreachable{} {}.",
+                    "{} of {} unreachable{} {}: {}.",
                     outageStarts.size(),
                     servers,
                     outageStarts.size() > 1 ? ", the first" : "",
-                    Html.formatPeriod(outageStarts.getFirst(), status.time()));
+                    Html.formatPeriod(outageStarts.getFirst(), status.time()),
+                    listUnreachableNames());
         }
+    }
+
+    private String listUnreachableNames() {
+        List<String> names = status.peers().stream()
+                .filter(peer -> peer.unreachableSince() != null)
+                .map(PeerRow::name)
+                .toList();
+        int omittedCount = names.size() - MAX_LISTED_SERVERS;
+        return omittedCount > 0
+                ? String.join(", ", names.subList(0, MAX_LISTED_SERVERS)) + " and " + omittedCount + " more"
+                : String.join(", ", names);
     }
 
     private void addLagLine() {

@@ -21,7 +21,9 @@ class StatusTest {
         server.gateway.unreachableSince.put("b.test", 123L);
         assertThat(amal.get(prefix + "/status").assertOk().get("unreachable").toString())
                 .isEqualTo("[{\"server\":\"b.test\",\"since_ts\":123}]");
-        amal.get(prefix + "/holders/" + eventId).assertBody("{'holder_count':1,'server_count':1}");
+        String serverSetId = amal.get(prefix + "/status").getString("server_set_id");
+        amal.get(prefix + "/holders/" + eventId)
+                .assertBody("{'holder_count':1,'server_count':1,'server_set_id':'" + serverSetId + "'}");
         User outsider = server.registerUser("bo");
         for (String path : List.of("/status", "/late", "/late_times?indexes=1", "/unread", "/holders/" + eventId)) {
             outsider.get(prefix + path).assertError(403, "M_FORBIDDEN");

@@ -54,6 +54,8 @@ public final class Reachability {
                         .forEach(reachable::add);
             }
         }
+        // Events travel only among a room's members, so contact in one room does not end an outage in another.
+        reachable.removeAll(unreachableSince.keySet());
         for (PeerStatus peer : context.gateway().getPeerStatuses()) {
             if (peer.connected()) {
                 connected.add(peer.name());
@@ -97,7 +99,7 @@ public final class Reachability {
     /**
      * The other servers at one time. A server in neither collection shares no room and has not failed a dial.
      *
-     * @param reachable the servers that are connected, or in contact through other members of a room
+     * @param reachable the servers that are connected, or in contact through other members in every shared room
      * @param unreachableSince the wall-clock time at which each outage was first observed
      */
     public record Sample(Set<String> reachable, Map<String, Long> unreachableSince) {}

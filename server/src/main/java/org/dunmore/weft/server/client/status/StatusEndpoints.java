@@ -1,11 +1,15 @@
 package org.dunmore.weft.server.client.status;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -77,6 +81,7 @@ public final class StatusEndpoints {
         ObjectNode response = JsonFields.createObject()
                 .put("server_ts", context.time().getWallMillis())
                 .put("server_count", room.getServers().getJoinedServers().size())
+                .put("server_set_id", getServerSetId(room))
                 .put("event_count", room.getLength())
                 .put("recovering", context.gateway().getRecovery().isRecovering(room.getId()))
                 .put("pending_event_count", status.pendingEventCount());
@@ -96,13 +101,21 @@ public final class StatusEndpoints {
         EventId eventId =
                 RoomAccess.getEvent(room, request.getPathParameter("eventId")).getId();
         holdersLimiter.acquirePermit(session.userId());
-        return context.gateway()
-                .countHolders(room.getId(), eventId)
-                .thenApply(holderCount -> Response.fromJson(JsonFields.createObject()
-                        .put("holder_count", holderCount)
-                        .put(
-                                "server_count",
-                                room.getServers().getJoinedServers().size())));
+        String initialSetId = getServerSetId(room);
+        return context.gateway().countHolders(room.getId(), eventId).thenApply(holderCount -> {
+            String serverSetId = getServerSetId(room);
+            // A server that left during the query may be among the holders, so only this server is then certain.
+            return Response.fromJson(JsonFields.createObject()
+                    .put("holder_count", serverSetId.equals(initialSetId) ? holderCount : 1)
+                    .put("server_count", room.getServers().getJoinedServers().size())
+                    .put("server_set_id", serverSetId));
+        });
+    }
+
+    /** Returns a hash of the names of the joined servers of {@code room}. */
+    private static String getServerSetId(Room room) {
+        String names = String.join(" ", new TreeSet<>(room.getServers().getJoinedServers()));
+        return HexFormat.of().formatHex(Sha256.hash(names.getBytes(UTF_8)), 0, Long.BYTES);
     }
 
     /** Lists only what arrived during the user's current membership: a join's download of history is not late. */

@@ -1,0 +1,119 @@
+/** @import { Room } from "./room.js" */
+import { InputError, startJoin } from "./actions.js";
+import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { RoomState } from "./room-state.js";
+import { ownUserId } from "./storage.js";
+import { store } from "./store.js";
+
+/** The account data that lists the IDs of the direct rooms with each user. */
+const DIRECT_PATH = encodePath`/user/${ownUserId}/account_data/m.direct`;
+
+/** @type {Promise<unknown>} the last update of m.direct, after which the next one reads it */
+let lastUpdate = Promise.resolve();
+
+/**
+ * Opens a room that only the user and `userId` can read, and creates one if there is none.
+ * @param {string} userId
+ */
+export async function openDirectRoom(userId) {
+  if (userId === ownUserId) throw new InputError("ownUserId");
+  await store.waitForSync();
+  const roomId = (await findDirectRoom(userId)) ?? (await joinDirectRoom(userId)) ?? (await createDirectRoom(userId));
+  store.selectRoom(roomId);
+  await addDirectRoom(userId, roomId);
+}
+
+/** @param {Room} room */
+export async function acceptInvite(room) {
+  const inviterId = findDirectInviter(room);
+  startJoin(room.id, room.getName());
+  if (inviterId) await addDirectRoom(inviterId, room.id);
+}
+
+/**
+ * Also tries the rooms that are named after `userId`, because an update of m.direct may have failed.
+ * @param {string} userId
+ */
+async function findDirectRoom(userId) {
+  const unnamedIds = [...store.rooms.values()]
+    .filter((room) => room.section === "join" && room.heroIds.join() === userId && !room.getExplicitName())
+    .map((room) => room.id);
+  for (const roomId of new Set([...listRoomIds(await fetchOptional(DIRECT_PATH), userId), ...unnamedIds])) {
+    if (await isPrivateWith(roomId, userId)) return roomId;
+  }
+  return undefined;
+}
+
+/**
+ * Accepts a direct invite from `userId`. An invite does not list the room's members, so they are checked after the join.
+ * @param {string} userId
+ */
+async function joinDirectRoom(userId) {
+  const room = [...store.rooms.values()].find((room) => findDirectInviter(room) === userId);
+  if (!room) return undefined;
+  if (!(await store.joins.joinRoom(room.id, room.getName(), ""))) {
+    throw store.joins.entriesByAddress.get(room.id)?.failure ?? new InputError("joinIsRunning");
+  }
+  return (await isPrivateWith(room.id, userId)) ? room.id : undefined;
+}
+
+/**
+ * @param {string} userId
+ * @returns {Promise<string>}
+ */
+async function createDirectRoom(userId) {
+  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId] };
+  return (await callApi("POST", "/createRoom", options)).room_id;
+}
+
+/**
+ * Returns whether the user is joined, `userId` is joined or invited, and nobody else can read the room. It asks the
+ * server, because the page loads members lazily.
+ * @param {string} roomId
+ * @param {string} userId
+ */
+async function isPrivateWith(roomId, userId) {
+  const state = new RoomState();
+  try {
+    state.applyEvents(await callApi("GET", encodePath`/rooms/${roomId}/state`));
+  } catch (error) {
+    if (requireApiError(error).isTemporary()) throw error;
+  }
+  const userIds = state.listUserIds("join", "invite");
+  return (
+    state.getMembership(ownUserId) === "join" &&
+    userIds.length === 2 &&
+    userIds.includes(userId) &&
+    state.getContent("m.room.join_rules").join_rule === "invite" &&
+    state.getContent("m.room.history_visibility").history_visibility !== "world_readable"
+  );
+}
+
+/** @param {Room} room */
+function findDirectInviter(room) {
+  const member = room.getOwnMemberEvent();
+  return room.section === "invite" && member?.content.is_direct === true ? member.sender : undefined;
+}
+
+/**
+ * @param {Record<string, unknown> | undefined} content of m.direct
+ * @param {string} userId
+ */
+function listRoomIds(content, userId) {
+  return [content?.[userId]].flat().filter((roomId) => typeof roomId === "string");
+}
+
+/**
+ * A write replaces all of m.direct, so it starts from the server's copy.
+ * @param {string} userId
+ * @param {string} roomId
+ */
+function addDirectRoom(userId, roomId) {
+  const updateContent = async () => {
+    const content = await fetchOptional(DIRECT_PATH);
+    const roomIds = listRoomIds(content, userId);
+    if (!roomIds.includes(roomId)) await callApi("PUT", DIRECT_PATH, { ...content, [userId]: [roomId, ...roomIds] });
+  };
+  lastUpdate = lastUpdate.then(updateContent, updateContent);
+  return lastUpdate;
+}

@@ -1,0 +1,67 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { clickButton, waitUntil } from "../fixture.js";
+import { findMessage, pages, sendText, startChat } from "../pages.js";
+
+const getDirectPath = (user) => `/user/${user.id}/account_data/m.direct`;
+const readOpenRoomId = (page) => page.locator("#draft").evaluate(() => location.hash.slice(1));
+
+async function createDirectRoom(user, ...invitees) {
+  const options = { preset: "trusted_private_chat", is_direct: true, invite: invitees.map(({ id }) => id) };
+  return (await user.callApi("POST", "/createRoom", options)).room_id;
+}
+
+test("a chat warns that its invite has reached nobody", async (context) => {
+  const [user, remote] = await pages.registerUsers(0, 1);
+  const page = await pages.logInUser(user);
+  const checkWarning = async (userId, expectedText) => {
+    await page.goto("about:blank");
+    await page.goto(page.link.url);
+    await startChat(page, userId);
+    await sendText(page, "hello");
+    await findMessage(page, "hello").getByText("Remove").waitFor();
+    await page.reload();
+    await page.locator("#undelivered-invite", { hasText: userId }).getByText(expectedText).waitFor();
+    await findMessage(page, "hello").getByText("Saved").waitFor();
+    assert.equal(await page.locator(".delivered").count(), 0);
+  };
+  await checkWarning("@nobody:mistyped.test", "no server of this name is known");
+  await checkWarning(`@nobody:${pages.cluster.servers[1].name}`, "no such account");
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await checkWarning(remote.id, "not delivered yet");
+  pages.cluster.runCommand("heal");
+  await page.locator("#undelivered-invite").waitFor({ state: "detached" });
+});
+
+test("a direct message never opens a room with a third person, whether joined or offered", async () => {
+  const [user, partner, third] = await pages.registerUsers(0, 0, 0);
+  const joinedId = await createDirectRoom(user, partner, third);
+  await user.callApi("PUT", getDirectPath(user), { [partner.id]: [joinedId] });
+  for (const member of [partner, third]) await member.callApi("POST", `/join/${joinedId}`, {});
+  await createDirectRoom(partner, user, third);
+  const page = await pages.logInUser(user);
+  await startChat(page, partner.id);
+  const { chunk } = await user.callApi("GET", `/rooms/${await readOpenRoomId(page)}/members`);
+  assert.deepEqual(chunk.map((event) => event.state_key).sort(), [user.id, partner.id].sort());
+});
+
+test("before the first sync, a direct message opens the existing chat and m.direct keeps its entries", async () => {
+  const [user, partner, stranger] = await pages.registerUsers(0, 0, 0);
+  const roomId = await createDirectRoom(user, partner);
+  const content = { [partner.id]: [roomId], "@other:elsewhere.test": ["!other"] };
+  await user.callApi("PUT", getDirectPath(user), content);
+  const page = await pages.logInUser(user);
+  await page.route(/\/sync\?(?!.*since=)/, (route) => sleep(3000).then(() => route.continue()));
+  await page.reload();
+  await startChat(page, partner.id);
+  assert.equal(await readOpenRoomId(page), roomId);
+  await clickButton(page, "All rooms");
+  await page.reload();
+  await startChat(page, stranger.id);
+  const expected = { ...content, [stranger.id]: [await readOpenRoomId(page)] };
+  const readContent = () => user.callApi("GET", getDirectPath(user));
+  await waitUntil("m.direct has the new room", async () => stranger.id in (await readContent()));
+  assert.deepEqual(await readContent(), expected);
+});
