@@ -17,11 +17,13 @@ import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.view.ForkedInvites;
 import org.jspecify.annotations.Nullable;
 
 /** Who may read a room, by the state that was current at the last refresh. */
 final class ReadRights {
     private final Room room;
+    private final ForkedInvites forkedInvites;
     private Set<String> joinedServers = Set.of();
     private Set<String> admittingServers = Set.of();
     private RoomState state = RoomState.EMPTY;
@@ -42,6 +44,7 @@ final class ReadRights {
 
     ReadRights(Room room) {
         this.room = room;
+        forkedInvites = new ForkedInvites(room.getStateGraph());
     }
 
     /** Resolves the current state, and returns whether the joined servers changed. */
@@ -132,7 +135,7 @@ final class ReadRights {
             return false;
         }
         Membership membership = state.getMembership(userId);
-        return (membership == Membership.INVITE
+        return ((membership == Membership.INVITE && !forkedInvites.hasForkedInvite(state, userId))
                         || (membership != Membership.BAN && state.getJoinRule().equals("public")))
                 && room.getServers().isFederated();
     }
