@@ -1,0 +1,10 @@
+# A display name change undid a concurrent kick (partly open)
+
+Found by the merge tester. A moderator changed their name and the topic in a split, and the creator kicked them. After the heal they were joined, and the topic stayed.
+
+**Cause.** A profile change is a `join`. It is replayed after the kick, and passes as a rejoin of a public room.
+
+**Fixed:** the kick is written again ([bug-concurrent-kick-lifts-ban.md](bug-concurrent-kick-lifts-ban.md); `RevocationRepairTest.repeatsAKickThatAProfileChangeOverrode`), and the moderator's redactions stay canceled.
+
+**Open:** the repeated kick follows the topic, which therefore stays. So do the bans of a moderator whose own ban a kick lifted. The tests, expected to fail, are
+`UnrepairedMergeTest.kickCancelsTheChangesOfAUserWhoChangesTheirProfile` and `banThatAKickLiftedCancelsTheBansOfItsTarget`. See [revocation-replay.md](revocation-replay.md).
