@@ -51,6 +51,7 @@ public final class ConnectionPlanner {
     private final DialPolicy policy;
     private final UplinkMonitor uplink;
     private final Listener listener;
+    private final DialExtensions extensions;
     private final Dialer dialer;
     private final UpkeepBudget budget;
     private final TokenBucket unbudgetedDials =
@@ -76,7 +77,8 @@ public final class ConnectionPlanner {
         this.uplink = uplink;
         this.listener = listener;
         policy = new DialPolicy(self, peers, metered, sites, uplink, listener::getLastAppendMillis);
-        dialer = new Dialer(scheduler, new DialListener());
+        extensions = new DialExtensions(metered, uplink);
+        dialer = new Dialer(scheduler, extensions, new DialListener());
         budget = new UpkeepBudget(metered, uplink, scheduler::drawFraction);
         alarm = new Alarm(scheduler, this::planDials);
     }
@@ -271,7 +273,9 @@ public final class ConnectionPlanner {
         }
         long timeoutMillis =
                 Math.max(policy.getTimeoutMillis(need, priority, now), soleContacts.getWitnessTimeoutMillis(peer));
-        Cost cost = policy.findCost(need, priority, timeoutMillis, now);
+        long extendedMillis = extensions.getDurationMillis(peer, priority, now);
+        Cost cost =
+                policy.findCost(need, priority, metered ? Math.max(timeoutMillis, extendedMillis) : timeoutMillis, now);
         if (cost != null) {
             dueMillis = tryChargeOverdueLink(need, priority, cost, now) ? now : budget.tryCharge(cost, now);
         } else if (!unbudgetedDials.tryAcquire(now)) {
@@ -283,7 +287,12 @@ public final class ConnectionPlanner {
         need.lastDialMillis = now;
         need.failureOutdated = false;
         soleContacts.recordDial(peer, now);
-        dialer.startDial(peer, timeoutMillis, cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
+        extensions.recordDial(peer, priority, now);
+        dialer.startDial(
+                peer,
+                timeoutMillis,
+                extendedMillis,
+                cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
         return now + Math.min(POLL_MILLIS, policy.getRetryMillis(peer, priority));
     }
 

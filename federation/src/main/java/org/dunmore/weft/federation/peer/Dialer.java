@@ -19,6 +19,9 @@ final class Dialer {
     /** One dial in this many waits long, in case the path has become slower than the last measurement. */
     private static final int LONG_DIAL_PERIOD = 8;
 
+    /** The limit for each peer, so that frequent retries do not accumulate sockets. */
+    private static final int MAX_EXTENDED_DIALS = 3;
+
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 5000;
     /** A handshake that is abandoned on a congested link has used the link for nothing, so its timeout is long. */
     private static final int HANDSHAKE_TIMEOUT_ROUND_TRIPS = 24;
@@ -45,6 +48,8 @@ final class Dialer {
 
     private enum Phase {
         CONNECTING,
+        /** The dial has failed by its timeout, but {@link DialExtensions} keeps its socket open for a late answer. */
+        EXTENDED,
         CONNECTED,
         SECURING
     }
@@ -59,6 +64,9 @@ final class Dialer {
         Phase phase = Phase.CONNECTING;
         long securingSinceMillis;
 
+        /** Until when an answer is accepted, if that is after the timeout. */
+        long endMillis;
+
         Dial(long id, Peer peer, long startMillis, boolean handshakeCharged) {
             this.id = id;
             this.peer = peer;
@@ -68,15 +76,21 @@ final class Dialer {
             addressIndex = Math.floorMod(peer.addressIndex, addresses.size());
             address = addresses.get(addressIndex);
         }
+
+        boolean isUnanswered() {
+            return phase == Phase.CONNECTING || phase == Phase.EXTENDED;
+        }
     }
 
     private final Scheduler scheduler;
+    private final DialExtensions extensions;
     private final Listener listener;
     private final Long2ObjectOpenHashMap<Dial> dials = new Long2ObjectOpenHashMap<>();
     private final Map<Peer, List<Dial>> dialsByPeer = new HashMap<>();
     private long lastConnectionId;
 
-    Dialer(Scheduler scheduler, Listener listener) {
+    Dialer(Scheduler scheduler, DialExtensions extensions, Listener listener) {
+        this.extensions = extensions;
         this.scheduler = scheduler;
         this.listener = listener;
     }
@@ -88,7 +102,7 @@ final class Dialer {
     /** Returns whether {@code peer} has a dial that was answered or, unless {@code ignoresUnanswered}, any dial. */
     boolean hasDial(Peer peer, boolean ignoresUnanswered) {
         for (Dial dial : getDials(peer)) {
-            if (dial.phase != Phase.CONNECTING || !ignoresUnanswered) {
+            if (!dial.isUnanswered() || (dial.phase == Phase.CONNECTING && !ignoresUnanswered)) {
                 return true;
             }
         }
@@ -107,8 +121,15 @@ final class Dialer {
         return Math.max(useLongTimeout ? LONG_DIAL_TIMEOUT_MILLIS : SHORT_DIAL_TIMEOUT_MILLIS, pathMillis);
     }
 
-    void startDial(Peer peer, long timeoutMillis, boolean handshakeCharged) {
+    /** The dial fails after {@code timeoutMillis}, but accepts an answer for {@code extendedMillis} if that is longer. */
+    void startDial(Peer peer, long timeoutMillis, long extendedMillis, boolean handshakeCharged) {
+        int addressCount = peer.getDialAddresses().size();
+        if (extendedMillis > timeoutMillis && addressCount > 1 && peer.failureCount >= addressCount) {
+            // Extensions are periodic, so the rotation could give all of them to one address.
+            peer.addressIndex = scheduler.drawRandom(addressCount);
+        }
         Dial dial = new Dial(allocateConnectionId(), peer, scheduler.getNow(), handshakeCharged);
+        dial.endMillis = dial.startMillis + extendedMillis;
         peer.dialCount++;
         dials.put(dial.id, dial);
         getDials(peer).add(dial);
@@ -141,13 +162,15 @@ final class Dialer {
         dial.phase = Phase.CONNECTED;
         peer.addressIndex = dial.addressIndex;
         int roundTripMillis = measuredMillis > 0 ? measuredMillis : (int) (now - dial.startMillis);
+        if (peer.hasFailed()
+                && roundTripMillis > Math.max(SHORT_DIAL_TIMEOUT_MILLIS, peer.path.getUncongestedRoundTripMillis())) {
+            extensions.recordSlowAnswer(roundTripMillis, now);
+        }
         peer.recordRoundTrip(roundTripMillis, now);
         long lastSynMillis = now - roundTripMillis;
         boolean reducedWindow =
                 peer.hasFailed() && !peer.handshakeFailed && lastSynMillis - dial.startMillis > MAX_SYN_DELAY_MILLIS;
-        abortDials(
-                peer,
-                other -> other.phase == Phase.CONNECTING && !(reducedWindow && other.startMillis >= lastSynMillis));
+        abortDials(peer, other -> other.isUnanswered() && !(reducedWindow && other.startMillis >= lastSynMillis));
         if (reducedWindow) {
             abortDial(dial);
         } else {
@@ -192,14 +215,32 @@ final class Dialer {
     private void scheduleTimeout(Dial dial, long timeoutMillis) {
         Phase phase = dial.phase;
         scheduler.scheduleAction(scheduler.getNow() + timeoutMillis, () -> {
-            if (dial.phase == phase && dials.containsKey(dial.id)) {
+            if (dial.phase != phase || !dials.containsKey(dial.id)) {
+                return;
+            }
+            if (phase == Phase.CONNECTING && mayExtend(dial)) {
+                reportFailure(dial);
+                dial.phase = Phase.EXTENDED;
+                scheduleTimeout(dial, dial.endMillis - scheduler.getNow());
+            } else {
                 abortDial(dial);
                 reportFailure(dial);
             }
         });
     }
 
+    private boolean mayExtend(Dial dial) {
+        return dial.endMillis > scheduler.getNow()
+                && getDials(dial.peer).stream()
+                                .filter(other -> other.phase == Phase.EXTENDED)
+                                .count()
+                        < MAX_EXTENDED_DIALS;
+    }
+
     private void reportFailure(Dial dial) {
+        if (dial.phase == Phase.EXTENDED) {
+            return;
+        }
         Peer peer = dial.peer;
         peer.path.discardPings();
         boolean outdated = dial.phase == Phase.CONNECTING && peer.lastReachedMillis > dial.startMillis;

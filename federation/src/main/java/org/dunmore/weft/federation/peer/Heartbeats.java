@@ -101,7 +101,12 @@ final class Heartbeats {
 
     /** A split cuts many connections at once, and a silent one would otherwise look alive. */
     void handleFailure() {
-        pingConnections(failureRounds, _ -> true, INTERVAL_MILLIS / 2);
+        if (settings.metered() && settings.isBehindNat()) {
+            // No peer can replace a lost connection, and heartbeats would find only one in each interval.
+            connections.forEach(connection -> connection.checkAlive(METERED_INTERVAL_MILLIS));
+        } else {
+            pingConnections(failureRounds, _ -> true, INTERVAL_MILLIS / 2);
+        }
     }
 
     void handleOverdueLanPeer() {

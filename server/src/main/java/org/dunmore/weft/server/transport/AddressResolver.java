@@ -6,7 +6,13 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,51 +21,120 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.server.config.HostAndPort;
 
-/** Turns {@code host:port} into socket addresses. Host names are resolved on other threads, because DNS blocks. */
+/**
+ * Turns {@code host:port} into socket addresses. Host names are resolved on other threads, because DNS blocks. A split can
+ * make most look-ups time out, so a name has one look-up at a time, names that have failed have threads of their own,
+ * and the last known addresses replace a late or failed answer.
+ */
 final class AddressResolver {
-    private static final int MAX_THREADS = 4;
-    private static final int MAX_QUEUED_LOOKUPS = 64;
+    private static final int MAX_THREADS = 64;
+    private static final int MAX_RETRY_THREADS = 8;
+    private static final int MAX_QUEUED_LOOKUPS = 1024;
+    private static final int MAX_REMEMBERED_HOSTS = 4096;
+
+    /** Leaves most of the shortest dial timeout to TCP. */
+    private static final long FALLBACK_DELAY_MILLIS = 200;
 
     /** A host name with more IP addresses yields a new random sample at each look-up. */
     private static final int MAX_ADDRESS_COUNT = 8;
 
-    private final Executor lookupThreads;
+    /** A blocking look-up of a host name. */
+    interface NameService {
+        InetAddress[] lookUpHost(String host) throws UnknownHostException;
+    }
+
+    private final NameService nameService;
+    private final Executor lookupThreads = createPool(MAX_THREADS);
+    private final Executor retryThreads = createPool(MAX_RETRY_THREADS);
+    private final Map<String, CompletableFuture<List<InetAddress>>> pendingLookups = new HashMap<>();
+    private final SequencedMap<String, List<InetAddress>> knownAddresses = new LinkedHashMap<>();
+    private final SequencedSet<String> failedHosts = new LinkedHashSet<>();
 
     AddressResolver() {
+        this(InetAddress::getAllByName);
+    }
+
+    AddressResolver(NameService nameService) {
+        this.nameService = nameService;
+    }
+
+    /** Fails if {@code address} is malformed, or if its host has no known addresses and its look-up fails. */
+    CompletableFuture<List<InetSocketAddress>> resolveAddress(String address) {
+        try {
+            InetSocketAddress unresolved = HostAndPort.parse(address);
+            InetAddress literal = NetUtil.createInetAddressFromIpAddressString(unresolved.getHostString());
+            return (literal != null
+                            ? CompletableFuture.completedFuture(List.of(literal))
+                            : resolveHost(unresolved.getHostString()))
+                    .thenApply(addresses -> addresses.stream()
+                            .map(ipAddress -> new InetSocketAddress(ipAddress, unresolved.getPort()))
+                            .toList());
+        } catch (IllegalArgumentException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private synchronized CompletableFuture<List<InetAddress>> resolveHost(String host) {
+        CompletableFuture<List<InetAddress>> pending = pendingLookups.get(host);
+        if (pending != null) {
+            return pending;
+        }
+        CompletableFuture<List<InetAddress>> lookup = new CompletableFuture<>();
+        pendingLookups.put(host, lookup);
+        try {
+            (failedHosts.contains(host) ? retryThreads : lookupThreads).execute(() -> runLookup(host, lookup));
+        } catch (RejectedExecutionException e) {
+            recordFailure(host, lookup, e);
+        }
+        List<InetAddress> known = knownAddresses.get(host);
+        return known == null ? lookup : lookup.completeOnTimeout(known, FALLBACK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void runLookup(String host, CompletableFuture<List<InetAddress>> lookup) {
+        try {
+            List<InetAddress> addresses = Arrays.asList(nameService.lookUpHost(host));
+            Collections.shuffle(addresses);
+            recordAddresses(
+                    host, lookup, addresses.stream().limit(MAX_ADDRESS_COUNT).toList());
+        } catch (UnknownHostException | RuntimeException e) {
+            recordFailure(host, lookup, e);
+        }
+    }
+
+    private synchronized void recordAddresses(
+            String host, CompletableFuture<List<InetAddress>> lookup, List<InetAddress> addresses) {
+        pendingLookups.remove(host);
+        failedHosts.remove(host);
+        knownAddresses.putLast(host, addresses);
+        if (knownAddresses.size() > MAX_REMEMBERED_HOSTS) {
+            knownAddresses.pollFirstEntry();
+        }
+        lookup.complete(addresses);
+    }
+
+    private synchronized void recordFailure(String host, CompletableFuture<List<InetAddress>> lookup, Exception cause) {
+        pendingLookups.remove(host);
+        failedHosts.addLast(host);
+        if (failedHosts.size() > MAX_REMEMBERED_HOSTS) {
+            failedHosts.removeFirst();
+        }
+        List<InetAddress> known = knownAddresses.get(host);
+        if (known == null) {
+            lookup.completeExceptionally(cause);
+        } else {
+            lookup.complete(known);
+        }
+    }
+
+    private static Executor createPool(int threadCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                MAX_THREADS,
-                MAX_THREADS,
+                threadCount,
+                threadCount,
                 30,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MAX_QUEUED_LOOKUPS),
                 Thread.ofPlatform().name("weft-dns").daemon().factory());
         pool.allowCoreThreadTimeOut(true);
-        lookupThreads = pool;
-    }
-
-    /** Fails if {@code address} is malformed or unknown, or if too many look-ups are queued. */
-    CompletableFuture<List<InetSocketAddress>> resolveAddress(String address) {
-        try {
-            InetSocketAddress unresolved = HostAndPort.parse(address);
-            InetAddress literal = NetUtil.createInetAddressFromIpAddressString(unresolved.getHostString());
-            return literal != null
-                    ? CompletableFuture.completedFuture(List.of(new InetSocketAddress(literal, unresolved.getPort())))
-                    : CompletableFuture.supplyAsync(() -> lookUpHost(unresolved), lookupThreads);
-        } catch (IllegalArgumentException | RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    private static List<InetSocketAddress> lookUpHost(InetSocketAddress unresolved) {
-        try {
-            List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(unresolved.getHostString()));
-            Collections.shuffle(addresses);
-            return addresses.stream()
-                    .limit(MAX_ADDRESS_COUNT)
-                    .map(address -> new InetSocketAddress(address, unresolved.getPort()))
-                    .toList();
-        } catch (UnknownHostException e) {
-            throw new java.io.UncheckedIOException(e);
-        }
+        return pool;
     }
 }
