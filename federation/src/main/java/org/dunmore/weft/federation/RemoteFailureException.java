@@ -8,7 +8,9 @@ public final class RemoteFailureException extends RuntimeException {
     public enum Reason {
         UNREACHABLE,
         NOT_FOUND,
-        FORBIDDEN
+        FORBIDDEN,
+        /** This server cannot store the response. */
+        DISK_FULL
     }
 
     private final Reason reason;

@@ -136,6 +136,11 @@ public final class FetchSource {
         state = State.IDLE;
     }
 
+    /** Ends the fetch without a verdict, and keeps the target, which the peer does not announce again. */
+    public void pauseFetch() {
+        state = State.IDLE;
+    }
+
     /** Ends the fetch without a verdict, as when the connection closes. */
     public void cancelFetch() {
         state = State.IDLE;

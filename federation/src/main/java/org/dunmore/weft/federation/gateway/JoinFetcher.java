@@ -217,6 +217,9 @@ public final class JoinFetcher {
             attemptNumber++;
             if (isJoined(roomId)) {
                 finishJoin(null);
+            } else if (!peers.isStorageAvailable()) {
+                finishJoin(new RemoteFailureException(
+                        RemoteFailureException.Reason.DISK_FULL, "no disk space for the history of " + roomId));
             } else if (getRoomLength() > maxEventCount) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, roomId + " has over " + maxEventCount + " events"));

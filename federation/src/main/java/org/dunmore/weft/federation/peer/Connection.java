@@ -57,8 +57,6 @@ public final class Connection {
 
         FairQueue getOutboundQueue();
 
-        boolean isStorageAvailable();
-
         int getOwnSiteSize();
     }
 
@@ -352,7 +350,7 @@ public final class Connection {
         outboundStreams.clear();
     }
 
-    void activateWorkers() {
+    private void activateWorkers() {
         activateInbound();
         activateOutbound();
     }
@@ -442,7 +440,7 @@ public final class Connection {
         }
 
         private boolean hasStream() {
-            return !inboundStreams.isEmpty() && owner.isStorageAvailable();
+            return !inboundStreams.isEmpty();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +74,7 @@ public final class PeerManager {
     private final FairQueue inboundQueue = new FairQueue();
     private final FairQueue outboundQueue = new FairQueue();
     private final Connection.Owner connectionOwner = new ConnectionOwner();
+    private final List<Runnable> storageListeners = new ArrayList<>();
     private final Alarm heartbeatAlarm;
     private boolean storageAvailable = true;
 
@@ -210,7 +212,12 @@ public final class PeerManager {
 
     public void setStorageAvailable(boolean available) {
         storageAvailable = available;
-        connections.values().forEach(Connection::activateWorkers);
+        storageListeners.forEach(Runnable::run);
+    }
+
+    /** Runs {@code storageListener} after each {@link #setStorageAvailable}. */
+    public void addStorageListener(Runnable storageListener) {
+        storageListeners.add(storageListener);
     }
 
     public void runInboundWork() {
@@ -375,11 +382,6 @@ public final class PeerManager {
         @Override
         public FairQueue getOutboundQueue() {
             return outboundQueue;
-        }
-
-        @Override
-        public boolean isStorageAvailable() {
-            return storageAvailable;
         }
 
         @Override

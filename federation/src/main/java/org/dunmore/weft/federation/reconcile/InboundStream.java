@@ -390,7 +390,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Returns whether the pack may go on to {@link RoomImporter#authorizeSlice}, which hashes any remainder. */
     private boolean hashSlice(PackImport packImport) {
-        if (buffers.hashingStream != null && !equals(buffers.hashingStream)) {
+        // An authorizing stream never becomes the hashing stream: after an abort it would wait for itself.
+        if (equals(importer.getAuthorizingStream())
+                || (buffers.hashingStream != null && !equals(buffers.hashingStream))) {
             return true;
         }
         buffers.hashingStream = null;

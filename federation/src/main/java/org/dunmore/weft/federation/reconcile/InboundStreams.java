@@ -67,6 +67,10 @@ final class InboundStreams {
         return shared.unprovenErasures;
     }
 
+    boolean isStorageAvailable() {
+        return shared.isStorageAvailable();
+    }
+
     TrialBudget getTrialBudget() {
         return shared.trialBudget;
     }

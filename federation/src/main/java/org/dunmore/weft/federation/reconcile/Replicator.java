@@ -62,6 +62,7 @@ public final class Replicator {
         shared = new SharedResources(context);
         context.rooms().getRooms().forEach(room -> addReplica(room, room.getLength()));
         context.rooms().addAppendListener(this::handleAppended);
+        peers.addStorageListener(this::handleStorageChanged);
     }
 
     public @Nullable RoomReplica findReplica(RoomId roomId) {
@@ -151,6 +152,13 @@ public final class Replicator {
         return 20;
     }
 
+    private void handleStorageChanged() {
+        if (peers.isStorageAvailable() != shared.isStorageAvailable()) {
+            shared.storageOutageEndMillis = peers.isStorageAvailable() ? context.scheduler().getNow() : Scheduler.NEVER;
+            List.copyOf(replicas.values()).forEach(RoomReplica::handleStorageChanged);
+        }
+    }
+
     private void removeFinishedFetches() {
         long now = context.scheduler().getNow();
         fetchDeadlines.entrySet().removeIf(fetch -> {
@@ -199,8 +207,9 @@ public final class Replicator {
 
         @Override
         public boolean discardIfUnused(RoomReplica emptyReplica) {
-            if (fetchDeadlines.getOrDefault(emptyReplica.getRoom().getId(), 0L)
-                            > context.scheduler().getNow()
+            long now = context.scheduler().getNow();
+            if (fetchDeadlines.getOrDefault(emptyReplica.getRoom().getId(), 0L) > now
+                    || shared.storageOutageEndMillis > now - EMPTY_ROOM_MILLIS
                     || emptyReplica.isReceiving()) {
                 return false;
             }

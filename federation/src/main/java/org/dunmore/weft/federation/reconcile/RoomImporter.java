@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.reconcile;
 
+import org.dunmore.weft.federation.runtime.Alarm;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -36,6 +37,7 @@ final class RoomImporter {
 
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
+    private final Alarm sendAlarm;
 
     RoomImporter(LocalRoom local, RefreshBudget refreshBudget, BooleanSupplier authoringGate) {
         this.local = local;
@@ -43,6 +45,7 @@ final class RoomImporter {
         this.authoringGate = authoringGate;
         context = local.context();
         room = local.room();
+        sendAlarm = new Alarm(context.scheduler(), this::advanceBlockingImport);
     }
 
     /** Completes when the pack that is being authorized, if any, is stored or dropped. */
@@ -51,7 +54,16 @@ final class RoomImporter {
             return CompletableFuture.completedFuture(null);
         }
         waitingSends.add(new CompletableFuture<>());
+        sendAlarm.wakeAfter(1);
         return waitingSends.getLast();
+    }
+
+    /** Runs a slice for the waiting sends, because the pack's own source may get no turn, as when it is throttled. */
+    private void advanceBlockingImport() {
+        if (authorizingStream != null && !waitingSends.isEmpty()) {
+            authorizingStream.runBlockingSlice();
+            sendAlarm.wakeAfter(1);
+        }
     }
 
     PackImport startImport(byte[] bytes) {

@@ -226,6 +226,14 @@ public final class RoomReplica {
         }
     }
 
+    /** Without storage the room has no inbound streams, whose queued packs would stop their connections from being read. */
+    void handleStorageChanged() {
+        if (!shared.isStorageAvailable()) {
+            List.copyOf(links.values()).forEach(link -> link.getSubscription().pauseStream());
+        }
+        timer.wakeNow();
+    }
+
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection connection, RoomMessage message) {
         RoomLink link = getLink(connection.getPeer());
@@ -236,7 +244,7 @@ public final class RoomReplica {
     /** Passes on what was appended since the last call. Returns false if the rights await a refresh by a later call. */
     boolean publishAppended() {
         sendLimit.requestSync();
-        boolean refreshDue = refreshBudget.isRefreshDue() || !hasQueuedPacks() || !peers.isStorageAvailable();
+        boolean refreshDue = refreshBudget.isRefreshDue() || !hasQueuedPacks();
         if (refreshDue) {
             refreshRights();
         }
@@ -304,6 +312,11 @@ public final class RoomReplica {
         return nextMillis;
     }
 
+    /** Returns when this server last resumed after a pause or a full disk, which delay events through no fault of a source. */
+    private long getLastStallMillis() {
+        return Math.max(scheduler.getLastStallEndMillis(), shared.storageOutageEndMillis);
+    }
+
     /** Rooms that catch up together share the CPU of this server and of its neighbors. */
     private long getLastBusyMillis(boolean gapReported) {
         if (gapReported && hasQueuedPacks()) {
@@ -311,7 +324,7 @@ public final class RoomReplica {
         }
         boolean otherRoomIsAhead = gapReported && shared.lastGapPackMillis > getLastBulkMillis();
         return Math.max(
-                scheduler.getLastStallEndMillis(),
+                getLastStallMillis(),
                 otherRoomIsAhead ? shared.lastGapPackMillis : Scheduler.DISTANT_PAST);
     }
 
@@ -325,8 +338,8 @@ public final class RoomReplica {
         long nextMillis = fullUpdate ? updateDissemination(now) : timer.getDisseminationDueMillis();
         List<RoomLink> currentLinks = new ArrayList<>(fullUpdate ? links.values() : activeLinks);
         boolean gapReported = isGapReported();
-        if (fetcher.updateFetches(
-                currentLinks, scheduler.getLastStallEndMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
+        if (shared.isStorageAvailable() && fetcher.updateFetches(
+                currentLinks, getLastStallMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
             nextMillis = Math.min(nextMillis, now + UpdateTimer.BUSY_INTERVAL_MILLIS);
         }
         for (RoomLink link : currentLinks) {

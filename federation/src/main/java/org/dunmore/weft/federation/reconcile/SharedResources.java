@@ -27,8 +27,15 @@ final class SharedResources {
     /** When a large pack with new events was last stored in any room. */
     long lastGapPackMillis = Scheduler.DISTANT_PAST;
 
+    /** When the latest period without storage ended: {@link Scheduler#NEVER} while it lasts. */
+    long storageOutageEndMillis = Scheduler.DISTANT_PAST;
+
     SharedResources(NodeContext context) {
         streams = new StreamTable(context.scheduler());
         unprovenErasures = new UnprovenErasures(context);
+    }
+
+    boolean isStorageAvailable() {
+        return storageOutageEndMillis != Scheduler.NEVER;
     }
 }

@@ -179,6 +179,13 @@ public final class Subscription implements InboundStream.Listener {
         }
     }
 
+    /** Closes the stream, without a verdict on the peer, because this server cannot store events. */
+    void pauseStream() {
+        cancelInbound();
+        source.pauseFetch();
+        endJoinFetch(null);
+    }
+
     void cancelHeadsRequest() {
         awaitsHeads = false;
     }
@@ -391,6 +398,10 @@ public final class Subscription implements InboundStream.Listener {
 
     /** Opens or closes the stream as the link requires, and returns when to call again. */
     long updateStream(Connection current, long now) {
+        if (!streams.isStorageAvailable()) {
+            pauseStream();
+            return Scheduler.NEVER;
+        }
         if (inbound == null || !inbound.hasQueuedItems()) {
             source.expireFetch(inbound != null && inbound.expectsMore(), now);
         }

@@ -11,11 +11,15 @@ public final class ClientErrors {
 
     public static void requireStorage(ServerContext context) {
         if (!context.commitGate().isStorageAvailable()) {
-            throw new MatrixException(
+            throw createDiskFullError();
+        }
+    }
+
+    private static MatrixException createDiskFullError() {
+        return new MatrixException(
                     507,
                     "ORG.DUNMORE.WEFT_DISK_FULL",
                     "the server's disk is full, so the request was not saved; retry after the operator frees space");
-        }
     }
 
     /** Returns the {@link MatrixException} for a refusal by core or federation, and any other exception unchanged. */
@@ -28,6 +32,7 @@ public final class ClientErrors {
                     case NOT_FOUND -> MatrixException.createNotFoundError(message);
                     case FORBIDDEN -> MatrixException.createForbiddenError(message);
                     case UNREACHABLE -> new MatrixException(502, "M_UNKNOWN", message);
+                    case DISK_FULL -> createDiskFullError();
                 };
             default -> exception;
         };

@@ -127,7 +127,8 @@ final class DeclinedInvites {
 
     private void finishAttempt(Key key, Decline decline, @Nullable Throwable failure) {
         if (failure instanceof RemoteFailureException remote) {
-            if (remote.getReason() == RemoteFailureException.Reason.UNREACHABLE) {
+            if (remote.getReason() == RemoteFailureException.Reason.UNREACHABLE
+                    || remote.getReason() == RemoteFailureException.Reason.DISK_FULL) {
                 return;
             }
             if (context.rooms().findRoom(key.roomId) != null) {

@@ -1,0 +1,99 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.junit.jupiter.api.Test;
+
+/** A server that cannot store events keeps reading its connections, and ends the waits for its imports. */
+class FullDiskTest {
+    private static final int ROOM_COUNT = 6;
+
+    @Test
+    void serverServesItsBacklogAndLaterCatchesUp() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        simulation.startServers();
+        List<Fixture> rooms = createRooms(simulation, 0, 1);
+        rooms.getFirst().splitNetwork(0);
+        rooms.forEach(room -> writeBacklog(room, 0));
+        List<EventId> lastIds = rooms.stream().map(room -> writeBacklog(room, 1)).toList();
+        simulation.runFor(20_000);
+        simulation.getServer(1).getProcess().setStorageAvailable(false);
+
+        simulation.getNetwork().healNetwork();
+
+        IntStream.range(0, ROOM_COUNT).forEach(index -> rooms.get(index).awaitEvent(0, lastIds.get(index)));
+        simulation.runFor(600_000);
+        simulation.getServer(1).getProcess().setStorageAvailable(true);
+        rooms.forEach(room -> room.awaitConvergence(0, 1));
+    }
+
+    @Test
+    void hubKeepsRelaying() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.disableEventChecks();
+        simulation.selectServers(1, 2).forEach(server -> server.setBehindNat(true));
+        simulation.startServers();
+        List<Fixture> hubRooms = createRooms(simulation, 0, 1);
+        Fixture relayedRoom = new Fixture(simulation, simulation.createRoom(simulation.selectServers(1, 2)));
+        simulation.getServer(0).getProcess().setStorageAvailable(false);
+
+        hubRooms.forEach(room -> writeBacklog(room, 1));
+        simulation.runFor(5000);
+
+        assertThat(relayedRoom.awaitEvent(2, relayedRoom.sendMessage(1))).isLessThan(1000);
+    }
+
+    @Test
+    void joinFailsWhenItsHistoryFillsTheDisk() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 50, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 1);
+        RoomId roomId = fixture.roomId();
+        writeBacklog(fixture, 0);
+        CompletableFuture<EventId> join = fixture.getUser(1).joinRoom(roomId, fixture.getServer(0));
+        simulation.runUntil(() -> fixture.getServer(1).findRoom(roomId) != null, 60_000, () -> "no pack");
+
+        fixture.getServer(1).getProcess().setStorageAvailable(false);
+
+        simulation.runUntil(join::isDone, 1000, () -> "the join still waits");
+        assertThatThrownBy(join::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        RemoteFailureException.class,
+                        failure -> assertThat(failure.getReason()).isEqualTo(RemoteFailureException.Reason.DISK_FULL));
+        fixture.getServer(1).getProcess().setStorageAvailable(true);
+        simulation.awaitResult(fixture.getUser(1).joinRoom(roomId, fixture.getServer(0)));
+        fixture.awaitConvergence(0, 1);
+    }
+
+    @Test
+    void wipedServerRecoversItsRoomOnceItHasSpace() {
+        Fixture fixture = Fixture.createFixture(2);
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+        fixture.getServer(1).getProcess().setStorageAvailable(false);
+        fixture.simulation().runFor(300_000);
+
+        fixture.getServer(1).getProcess().setStorageAvailable(true);
+
+        fixture.awaitConvergence(0, 1);
+    }
+
+    private static List<Fixture> createRooms(Simulation simulation, int... memberIndexes) {
+        return IntStream.range(0, ROOM_COUNT)
+                .mapToObj(_ -> new Fixture(simulation, simulation.createRoom(simulation.selectServers(memberIndexes))))
+                .toList();
+    }
+
+    /** Writes about three windows of credit. */
+    private static EventId writeBacklog(Fixture room, int serverIndex) {
+        return room.simulation().awaitResult(room.getUser(serverIndex).sendMessages(room.roomId(), 2000, 1000));
+    }
+}
