@@ -14,11 +14,18 @@ public final class RoomBudget {
     private static final long OWN_FORK_EXPIRY_MILLIS = 3_600_000;
     private static final long MAX_FORK_DELAY_MILLIS = 3_600_000;
 
+    /** A new member receives the forks of all past restores at once, so up to a pack's limit they prove nothing. */
+    private static final long MAX_UNPROVEN_FORK_DELAY_MILLIS = 2000;
+
+    /** Leaves half of P4's 60 s to the transfer. */
+    private static final long MAX_UNPROVEN_DELAY_MILLIS = 30_000;
+
     // A fork that only the peer knows can make it send again what this server holds.
     private static final int MAX_REPLAYED_BYTES = 512 << 10;
     private static final int REPLAYED_BYTES_PER_SECOND = 1000;
 
     private final Backoff faults = new Backoff(1000, 300_000);
+    private final Backoff unprovenFaults = new Backoff(1000, MAX_UNPROVEN_DELAY_MILLIS);
     private final TokenBucket replayedBytes = new TokenBucket(REPLAYED_BYTES_PER_SECOND, MAX_REPLAYED_BYTES);
     private long suspendedUntil = Scheduler.DISTANT_PAST;
     private String evidence = "";
@@ -46,8 +53,14 @@ public final class RoomBudget {
     public void liftSuspension(String cause) {
         if (evidence.equals(cause)) {
             suspendedUntil = Scheduler.DISTANT_PAST;
-            faults.reset();
+            unprovenFaults.reset();
         }
+    }
+
+    /** Suspends the peer for a {@code cause} that an honest peer can have too. */
+    public void recordUnprovenFault(long now, String cause) {
+        unprovenFaults.recordFailure(now);
+        suspendPeer(unprovenFaults.getEndMillis(), cause);
     }
 
     /** Counts a pack of events that this server held before it subscribed, and returns whether those exceed the limit. */
@@ -61,7 +74,9 @@ public final class RoomBudget {
         ownForkCount = Math.max(0, ownForkCount - (now - lastOwnForkMillis) / OWN_FORK_EXPIRY_MILLIS) + count;
         lastOwnForkMillis = now;
         if (ownForkCount > FREE_OWN_FORKS) {
-            long delay = Math.min(MAX_FORK_DELAY_MILLIS, 500L << Math.min(ownForkCount - FREE_OWN_FORKS, 20));
+            long maxDelay =
+                    ownForkCount > MAX_OWN_FORKS_PER_PACK ? MAX_FORK_DELAY_MILLIS : MAX_UNPROVEN_FORK_DELAY_MILLIS;
+            long delay = Math.min(maxDelay, 500L << Math.min(ownForkCount - FREE_OWN_FORKS, 20));
             suspendPeer(now + delay, "delivered " + ownForkCount + " forks of its own chain");
         }
     }

@@ -18,6 +18,8 @@ public final class FetchScheduler {
     private static final int SLOW_PERIODS = 14;
     /** No evidence of progress delays a trial for longer, which leaves 20 s of P4's 60 s for the transfer. */
     private static final long MAX_WAIT_MILLIS = 40_000;
+
+    private static final long MAX_STALLED_BACKOFF_MILLIS = 30_000;
     /** A gap of this size takes 4 s on 1 Mbit/s, so other links are tried before its goodput is known. */
     private static final int IMMEDIATE_TRIAL_BYTES = 500_000;
     /** A shorter path leaves slow start at once, so an early trial gains little. */
@@ -130,7 +132,7 @@ public final class FetchScheduler {
                 .thenComparingInt(candidate -> candidate.source.getPeer().getDistanceClass()));
         for (Candidate candidate : candidates) {
             FetchSource source = candidate.source;
-            FetchReason reason = now < source.getBackoffEndMillis() ? null : findReason(candidate, room, now);
+            FetchReason reason = isInBackoff(candidate, now) ? null : findReason(candidate, room, now);
             if (reason == FetchReason.UNUSED_LINK) {
                 room.unusedSites.remove(source.getPeer().getSite());
                 source.startTrial(reason, now);
@@ -142,6 +144,15 @@ public final class FetchScheduler {
                 }
             }
         }
+    }
+
+    /** A lost trial proves no fault, so its backoff ends early while no other source delivers what the peer has announced. */
+    private boolean isInBackoff(Candidate candidate, long now) {
+        long stalledSinceMillis = Math.max(
+                Math.max(candidate.missingSinceMillis, lastGapPackMillis), candidate.source.getLastLossMillis());
+        return now < candidate.source.getBackoffEndMillis()
+                && (candidate.relation == Relation.ON_PROBATION
+                        || now - stalledSinceMillis < MAX_STALLED_BACKOFF_MILLIS);
     }
 
     /** One trial runs at a time, for a period or while its pack arrives. But a false claim does not delay a source with fewer losses. */

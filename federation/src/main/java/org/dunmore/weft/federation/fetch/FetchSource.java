@@ -42,6 +42,7 @@ public final class FetchSource {
     private long trialStartMillis = Scheduler.DISTANT_PAST;
     private long lastPackMillis;
     private long backoffEndMillis = Scheduler.DISTANT_PAST;
+    private long lastLossMillis = Scheduler.DISTANT_PAST;
     private int lossCount;
 
     /** The goodput before the present trial. On a full link, a trial takes part of it and reaches less. */
@@ -117,9 +118,10 @@ public final class FetchSource {
         lastPackMillis = state == State.TRIAL ? now : lastPackMillis;
     }
 
-    /** Ends a silent trial, and a fetch whose lease is over unless it {@code expectsMore}. */
-    public void expireFetch(boolean expectsMore, long now) {
-        boolean timedOut = now - lastPackMillis >= (TRIAL_PERIODS * peer.getPeriodMillis()) << lossCount;
+    /** Ends a silent trial, and a fetch whose lease is over unless it {@code expectsMore}. Silence counts from {@code delayEndMillis} at the earliest. */
+    public void expireFetch(boolean expectsMore, long delayEndMillis, long now) {
+        long silentMillis = now - (expectsMore ? Math.max(lastPackMillis, delayEndMillis) : lastPackMillis);
+        boolean timedOut = silentMillis >= (TRIAL_PERIODS * peer.getPeriodMillis()) << lossCount;
         if (state == State.TRIAL && timedOut) {
             recordLoss(now);
         } else if (state == State.FETCHING && now >= lease.getEndMillis() && (timedOut || !expectsMore)) {
@@ -132,6 +134,7 @@ public final class FetchSource {
     public void recordLoss(long now) {
         long delayMillis = (2 * peer.getPeriodMillis()) << (2 * lossCount);
         lossCount += delayMillis < 4 * MAX_BACKOFF_MILLIS ? 1 : 0;
+        lastLossMillis = now;
         backoffEndMillis = now + Math.min(delayMillis, MAX_BACKOFF_MILLIS);
         state = State.IDLE;
     }
@@ -176,6 +179,10 @@ public final class FetchSource {
 
     long getTrialStartMillis() {
         return trialStartMillis;
+    }
+
+    long getLastLossMillis() {
+        return lastLossMillis;
     }
 
     long getBackoffEndMillis() {

@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -36,6 +37,9 @@ public final class Connection {
 
     private static final int ROOM_ALLOWANCE_COST = 2500;
     private static final int ROOM_ALLOWANCE_BYTES = 1000;
+
+    /** A {@link Busy} covers this much more than the present throttle, because a queue of requests renews that at once. */
+    private static final int BUSY_MARGIN_MILLIS = 2000;
 
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
@@ -98,6 +102,8 @@ public final class Connection {
     private long overheadAllowance;
     private int queuedBytes;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
+    private long busyEndMillis = Scheduler.DISTANT_PAST;
+    private long reportedBusyEndMillis = Scheduler.DISTANT_PAST;
 
     Connection(
             long id,
@@ -164,6 +170,11 @@ public final class Connection {
     /** Returns when bytes last arrived that did not complete a frame. */
     public long getLastPartialFrameMillis() {
         return lastPartialFrameMillis;
+    }
+
+    /** Returns until when a throttle at either end explains why the peer's responses are late. It may be in the future. */
+    public long getBusyEndMillis() {
+        return Math.max(busyEndMillis, reportedBusyEndMillis);
     }
 
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
@@ -278,7 +289,12 @@ public final class Connection {
 
     /** Exempts from the budget the overhead of comparing and linking {@code roomCount} rooms after either side's start. */
     public void grantRoomAllowance(int roomCount) {
-        overheadAllowance += roomCount * (ROOM_ALLOWANCE_COST + getBaseResponseCost(ROOM_ALLOWANCE_BYTES));
+        grantAllowance(roomCount * (ROOM_ALLOWANCE_COST + getBaseResponseCost(ROOM_ALLOWANCE_BYTES)));
+    }
+
+    /** Raises the allowance by {@code cost}, which the peer may then cause outside its budget. */
+    public void grantAllowance(long cost) {
+        overheadAllowance += cost;
     }
 
     /** Charges work that brought no new events. A peer over its budget waits, in all rooms. */
@@ -315,6 +331,8 @@ public final class Connection {
         liveness.recordReceived(message, frameBytes);
         if (message instanceof Ping && writeWindow.acceptsResponses() && liveness.tryAcquirePong()) {
             sendMessage(new Pong(true));
+        } else if (message instanceof Busy busy && busy.streamId() == Busy.ALL_STREAMS) {
+            busyEndMillis = scheduler.getNow() + busy.delayMillis();
         }
     }
 
@@ -378,14 +396,23 @@ public final class Connection {
         }
     }
 
-    /** Returns whether the peer is over its overhead budget, and if so resumes its work when that ends. */
+    /** Returns whether the peer is over its overhead budget, and if so tells it, and resumes its work when that ends. */
     public boolean isThrottled() {
         long now = scheduler.getNow();
         long availableMillis = peer.overheadBudget.getAvailableMillis(now);
         if (availableMillis > now) {
             throttleAlarm.wakeAt(availableMillis);
+            if (availableMillis > reportedBusyEndMillis) {
+                reportedBusyEndMillis = availableMillis + BUSY_MARGIN_MILLIS;
+                scheduler.scheduleAction(now, this::reportBusy);
+            }
         }
         return availableMillis > now;
+    }
+
+    private void reportBusy() {
+        sendMessage(new Busy(
+                Busy.ALL_STREAMS, Math.clamp(reportedBusyEndMillis - scheduler.getNow(), 0, Integer.MAX_VALUE)));
     }
 
     /** Runs a slice of the first stream and moves it to the end. A stream without work leaves until it is scheduled again. */

@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation.peer;
 
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.codec.MalformedDataException;

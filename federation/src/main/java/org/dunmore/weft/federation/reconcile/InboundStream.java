@@ -108,6 +108,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private boolean lastPackUseful = true;
     private boolean deliveredEvents;
     private long lastChunkMillis;
+    private long delayEndMillis = Scheduler.DISTANT_PAST;
     private long caughtUpMillis = Scheduler.NEVER;
 
     InboundStream(
@@ -303,6 +304,19 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return local.getNow();
         }
         return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, buffers.getLastBulkMillis(connection));
+    }
+
+    void recordDelay(int delayMillis) {
+        delayEndMillis = local.getNow() + delayMillis;
+    }
+
+    /** Returns until when a throttle, or other bytes on the connection, explain the stream's silence. */
+    long getDelayEndMillis() {
+        return Math.max(getThrottleEndMillis(), buffers.getLastBulkMillis(connection));
+    }
+
+    long getThrottleEndMillis() {
+        return Math.max(delayEndMillis, connection.getBusyEndMillis());
     }
 
     boolean hasQueuedItems() {

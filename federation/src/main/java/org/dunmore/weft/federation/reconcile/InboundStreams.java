@@ -101,6 +101,12 @@ final class InboundStreams {
         shared.lastGapPackMillis = now;
     }
 
+    /** Returns whether a gap is arriving on another stream than {@code trial}, or has been stored since that opened. */
+    boolean hasRival(InboundStream trial) {
+        return fetchScheduler.getLastGapPackMillis() > trial.openedMillis
+                || streams.stream().anyMatch(stream -> !stream.equals(trial) && stream.isReceivingGap());
+    }
+
     int getPendingEventCount(@Nullable LinkState excludedLink) {
         long count = 0;
         for (InboundStream stream : streams) {

@@ -59,6 +59,10 @@ final class LinkAdvertiser {
     private int announcedLength;
 
     private int announcedGrowth;
+
+    /** The value of {@link #linkedLength} when the peer last responded. A cut may have destroyed later announcements. */
+    private int acknowledgedLength;
+
     /** The log's length at the last announcement on a lazy or eager link. Only those state a large gap's size. */
     private int linkedLength;
 
@@ -103,6 +107,10 @@ final class LinkAdvertiser {
 
     /** Sends changed presence, backlog and tips, and returns when to call again. */
     long sendReports(Connection connection, long now) {
+        if (lastAnnounceMillis != Scheduler.DISTANT_PAST
+                && connection.wasHeardSince(lastAnnounceMillis + peer.getRoundTripMillis() + 1)) {
+            acknowledgedLength = linkedLength;
+        }
         // A removed peer that kept its last report would not look for a member that can show it the removal.
         Set<Integer> presence = link.isEager() && link.isMember() ? ownPresence : Set.of();
         if (!presence.equals(sentPresence)) {
@@ -283,6 +291,7 @@ final class LinkAdvertiser {
 
     /** Forgets what was sent, so that it is sent again. */
     void reset() {
+        linkedLength = acknowledgedLength;
         sentMode = LinkMode.NONE;
         sentPresence = Set.of();
         sentExpectedLength = 0;

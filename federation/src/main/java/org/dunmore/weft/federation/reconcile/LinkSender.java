@@ -8,6 +8,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
@@ -78,7 +79,12 @@ final class LinkSender {
             long startMillis = servingGuard.recordSubscription(
                     room.getLength() - holdings.getEvents().countMissing(),
                     source.getPeer().isShared() ? sites.getOwnSiteSize() : 1,
+                    source.getId(),
                     local.getNow());
+            if (startMillis > local.getNow()) {
+                source.sendMessage(
+                        new Busy(subscribe.streamId(), Math.clamp(startMillis - local.getNow(), 0, Integer.MAX_VALUE)));
+            }
             outbound = streams.openStream(removalNotice, servingGuard, source, subscribe, holdings, startMillis);
             peerHoldings = holdings;
             outbound.scheduleWork();

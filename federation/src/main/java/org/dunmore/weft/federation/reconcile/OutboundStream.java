@@ -153,6 +153,9 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     void close() {
+        if (pendingPack != null && !closed) {
+            servingGuard.recordUnsentBytes(pendingPack.length - pendingOffset);
+        }
         closed = true;
         connection.finishChunking(this);
     }
@@ -382,6 +385,9 @@ final class OutboundStream implements Connection.StreamWorker {
         creditBytes -= bytes.length;
         pendingPack = bytes;
         pendingOffset = resumePoint != null && resumePoint.isPrefixOf(bytes) ? resumePoint.length() : 0;
+        if (resumePoint != null) {
+            servingGuard.recordResumption(pendingOffset);
+        }
         resumePoint = null;
         pendingBacklogCount = cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0;
         servingGuard.recordPack(eventCount, bytes.length - pendingOffset, local.getNow());

@@ -154,7 +154,8 @@ public final class Replicator {
 
     private void handleStorageChanged() {
         if (peers.isStorageAvailable() != shared.isStorageAvailable()) {
-            shared.storageOutageEndMillis = peers.isStorageAvailable() ? context.scheduler().getNow() : Scheduler.NEVER;
+            shared.storageOutageEndMillis =
+                    peers.isStorageAvailable() ? context.scheduler().getNow() : Scheduler.NEVER;
             List.copyOf(replicas.values()).forEach(RoomReplica::handleStorageChanged);
         }
     }

@@ -262,7 +262,8 @@ final class RoomFetcher implements Subscription.Listener {
         Subscription subscription = link.getSubscription();
         // At least one period, because a tip counts as missing without a look-up for that long.
         int periodCount = subscription.hasEmptyTrial() ? 1 : IDLE_STREAM_PERIODS;
-        if (now - Math.max(missingSinceMillis, subscription.getIdleSinceMillis())
+        long idleSinceMillis = Math.max(subscription.getIdleSinceMillis(), subscription.getDelayEndMillis());
+        if (now - Math.max(missingSinceMillis, idleSinceMillis)
                 > periodCount * link.getPeer().getPeriodMillis()) {
             subscription.resynchronizeStream("announced events that it did not deliver");
             if (link.getState().isSuspended()) {

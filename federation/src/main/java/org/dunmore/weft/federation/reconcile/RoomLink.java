@@ -5,6 +5,7 @@ import java.util.Set;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RequestLimit;
+import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -30,6 +31,12 @@ public final class RoomLink {
     /** A member that has lost the room is told everything again with its next message about it, or after this time. */
     private static final long UNKNOWN_ROOM_PAUSE_MILLIS = 15_000;
 
+    // The overhead of linking a room on a new connection, and how often the peer's budget is exempt from it.
+    private static final int LINK_COST = 600;
+    private static final int LINK_COST_PER_ORIGIN = 30;
+    private static final double EXEMPT_LINKS_PER_SECOND = 1 / 20.0;
+    private static final int EXEMPT_LINK_BURST = 4;
+
     private final LocalRoom local;
     private final UpdateTimer timer;
     private final Dissemination dissemination;
@@ -42,7 +49,10 @@ public final class RoomLink {
     private final RequestLimit requests = new RequestLimit();
     private final SilenceProbe silenceProbe = new SilenceProbe();
 
+    private final TokenBucket exemptLinks = new TokenBucket(EXEMPT_LINKS_PER_SECOND, EXEMPT_LINK_BURST);
+
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
+    private boolean allowanceDue = true;
 
     RoomLink(
             LocalRoom local,
@@ -101,6 +111,7 @@ public final class RoomLink {
     void resetConnection() {
         closeStreams();
         state.resetConnection();
+        allowanceDue = true;
         pausedUntilMillis = Scheduler.DISTANT_PAST;
         sender.removalNotice.clear();
         advertiser.reset();
@@ -121,6 +132,12 @@ public final class RoomLink {
         Connection connection = state.getConnection();
         if (connection == null) {
             return Scheduler.NEVER;
+        }
+        if (allowanceDue && state.isMember() && exemptLinks.tryAcquire(now)) {
+            allowanceDue = false;
+            connection.grantAllowance(LINK_COST
+                    + (long) LINK_COST_PER_ORIGIN
+                            * local.room().getChains().getOrigins().size());
         }
         if (now < pausedUntilMillis && subscription.isIdle()) {
             return pausedUntilMillis;

@@ -323,9 +323,7 @@ public final class RoomReplica {
             return scheduler.getNow();
         }
         boolean otherRoomIsAhead = gapReported && shared.lastGapPackMillis > getLastBulkMillis();
-        return Math.max(
-                getLastStallMillis(),
-                otherRoomIsAhead ? shared.lastGapPackMillis : Scheduler.DISTANT_PAST);
+        return Math.max(getLastStallMillis(), otherRoomIsAhead ? shared.lastGapPackMillis : Scheduler.DISTANT_PAST);
     }
 
     private void updateLinks() {
@@ -338,8 +336,9 @@ public final class RoomReplica {
         long nextMillis = fullUpdate ? updateDissemination(now) : timer.getDisseminationDueMillis();
         List<RoomLink> currentLinks = new ArrayList<>(fullUpdate ? links.values() : activeLinks);
         boolean gapReported = isGapReported();
-        if (shared.isStorageAvailable() && fetcher.updateFetches(
-                currentLinks, getLastStallMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
+        if (shared.isStorageAvailable()
+                && fetcher.updateFetches(
+                        currentLinks, getLastStallMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
             nextMillis = Math.min(nextMillis, now + UpdateTimer.BUSY_INTERVAL_MILLIS);
         }
         for (RoomLink link : currentLinks) {

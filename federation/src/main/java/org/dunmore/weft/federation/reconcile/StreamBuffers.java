@@ -110,8 +110,10 @@ final class StreamBuffers {
             connection.sendMessage(new Ping());
         }
         long closedMillis = scheduler.getNow() - state.lastCloseMillis;
+        // A throttled Unsubscribe waits at the peer, which answers a ping ahead of it.
+        boolean delayed = connection.awaitsPong() || connection.getBusyEndMillis() > state.lastCloseMillis;
         return closedMillis <= IN_FLIGHT_PERIODS * connection.getPeer().getPeriodMillis()
-                || (connection.awaitsPong() && closedMillis < MAX_IN_FLIGHT_MILLIS);
+                || (delayed && closedMillis < MAX_IN_FLIGHT_MILLIS);
     }
 
     private ConnectionState getState(Connection connection) {

@@ -47,6 +47,7 @@ final class StreamTable {
         InboundStream stream = switch (message) {
             case PackChunk chunk -> streams.get(chunk.streamId());
             case StreamStatus status -> streams.get(status.streamId());
+            case Message.Busy busy -> streams.get(busy.streamId());
             default -> null;
         };
         if (message instanceof PackChunk chunk && chunk.packLength() > PackChunk.MAX_BYTES) {
@@ -60,6 +61,8 @@ final class StreamTable {
         }
         if (message instanceof PackChunk chunk) {
             stream.receiveChunk(chunk);
+        } else if (message instanceof Message.Busy busy) {
+            stream.recordDelay(busy.delayMillis());
         } else {
             StreamStatus status = (StreamStatus) message;
             stream.link.setReferrals(status.referrals());

@@ -155,6 +155,10 @@ public final class Subscription implements InboundStream.Listener {
         return inbound == null ? Scheduler.DISTANT_PAST : inbound.getIdleSinceMillis();
     }
 
+    long getDelayEndMillis() {
+        return inbound == null ? Scheduler.DISTANT_PAST : inbound.getDelayEndMillis();
+    }
+
     @Nullable
     InboundStream getInbound() {
         return inbound;
@@ -259,7 +263,7 @@ public final class Subscription implements InboundStream.Listener {
 
     @Override
     public void recordUnprovenFault(String cause) {
-        budget.recordFault(local.getNow(), 1, cause);
+        budget.recordUnprovenFault(local.getNow(), cause);
         suspendPeer();
     }
 
@@ -403,7 +407,7 @@ public final class Subscription implements InboundStream.Listener {
             return Scheduler.NEVER;
         }
         if (inbound == null || !inbound.hasQueuedItems()) {
-            source.expireFetch(inbound != null && inbound.expectsMore(), now);
+            source.expireFetch(inbound != null && inbound.expectsMore(), getFetchDelayEndMillis(), now);
         }
         if (link.isSuspended()) {
             return budget.getSuspendedUntil();
@@ -442,6 +446,16 @@ public final class Subscription implements InboundStream.Listener {
             current.sendMessage(new HeadsRequest(roomId));
         }
         return Scheduler.NEVER;
+    }
+
+    /** Returns until when the silence of a fetch is excused. A delayed trial continues only if no other source delivers. */
+    private long getFetchDelayEndMillis() {
+        if (inbound == null || (source.isOnTrial() && streams.hasRival(inbound))) {
+            return Scheduler.DISTANT_PAST;
+        }
+        // On a WAN between sites, chunks follow the link's rate and count as progress, and the period includes its
+        // queue.
+        return peer.isShared() && peer.isOverWan() ? inbound.getThrottleEndMillis() : inbound.getDelayEndMillis();
     }
 
     private void openInbound(Connection current) {

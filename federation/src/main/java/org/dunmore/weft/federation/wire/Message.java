@@ -127,6 +127,15 @@ public sealed interface Message {
             int creditBytes)
             implements RoomMessage {}
 
+    /**
+     * Says that the sender's own limits delay its responses for up to {@code delayMillis}.
+     *
+     * @param streamId the delayed stream, or {@link #ALL_STREAMS}
+     */
+    record Busy(int streamId, int delayMillis) implements Message {
+        public static final int ALL_STREAMS = 0;
+    }
+
     /** Adds to the credit of a stream. */
     record Credit(RoomId roomId, int streamId, int byteCount) implements RoomMessage {}
 

@@ -93,6 +93,7 @@ public final class MessageCodec {
                     out.writeList(m.referrals(), (name, w) -> w.writeString(name));
                 }
             }
+            case Message.Busy m -> out.writeByte(71).writeVarint(m.streamId()).writeVarint(m.delayMillis());
             case Query m -> out.writeByte(8).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case Response m -> out.writeByte(9).writeVarint(m.requestId()).writeSizedBytes(m.payload());
             case Message.RoomDigests m -> m.digests().forEach(out.writeByte(11)::writeInt);
@@ -228,6 +229,7 @@ public final class MessageCodec {
                         ErasureEvents.readProofList(in),
                         in.readVarint());
             case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
+            case 71 -> new Message.Busy(in.readVarint(), in.readVarint());
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));
             case 11 ->

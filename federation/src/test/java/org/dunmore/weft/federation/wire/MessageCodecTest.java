@@ -61,6 +61,7 @@ class MessageCodecTest {
             new Hello(List.of("feature"), "north"),
             new Ping(),
             new Pong(),
+            new Message.Busy(3, 70_000),
             new DirectoryDigest(-5, 400),
             new DirectorySummary(List.of(1L, -1L)),
             new DirectoryRecords(List.of(bytes)),

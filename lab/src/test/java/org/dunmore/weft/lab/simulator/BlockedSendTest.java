@@ -8,11 +8,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,8 @@ class BlockedSendTest {
     @Test
     void throttledSourceDoesNotDelayASend() {
         Head head = new Head(fixture.getServer(0).getIdentity().certificate().key(), 2, EventId.ZERO, true);
-        List<Head> unknownHeads = IntStream.range(0, Head.MAX_COUNT).mapToObj(_ -> head).toList();
+        List<Head> unknownHeads =
+                IntStream.range(0, Head.MAX_COUNT).mapToObj(_ -> head).toList();
         byte[] frame = MessageCodec.encode(new Subscribe(fixture.roomId(), 1 << 24, false, "", unknownHeads, null, 0));
 
         assertSendProceeds(node -> IntStream.range(0, 5).forEach(_ -> node.onFrame(lastConnectionId, frame)));
@@ -79,7 +80,8 @@ class BlockedSendTest {
                                 .mapToObj(position -> user.createBody(
                                         EventTypes.REDACTION,
                                         null,
-                                        "{\"redacts\":\"" + room.getEvent(position).getId() + "\"}"))
+                                        "{\"redacts\":\""
+                                                + room.getEvent(position).getId() + "\"}"))
                                 .toList()));
         fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
     }

@@ -23,7 +23,8 @@ class FullDiskTest {
         List<Fixture> rooms = createRooms(simulation, 0, 1);
         rooms.getFirst().splitNetwork(0);
         rooms.forEach(room -> writeBacklog(room, 0));
-        List<EventId> lastIds = rooms.stream().map(room -> writeBacklog(room, 1)).toList();
+        List<EventId> lastIds =
+                rooms.stream().map(room -> writeBacklog(room, 1)).toList();
         simulation.runFor(20_000);
         simulation.getServer(1).getProcess().setStorageAvailable(false);
 

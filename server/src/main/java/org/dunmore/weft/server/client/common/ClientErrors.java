@@ -17,9 +17,9 @@ public final class ClientErrors {
 
     private static MatrixException createDiskFullError() {
         return new MatrixException(
-                    507,
-                    "ORG.DUNMORE.WEFT_DISK_FULL",
-                    "the server's disk is full, so the request was not saved; retry after the operator frees space");
+                507,
+                "ORG.DUNMORE.WEFT_DISK_FULL",
+                "the server's disk is full, so the request was not saved; retry after the operator frees space");
     }
 
     /** Returns the {@link MatrixException} for a refusal by core or federation, and any other exception unchanged. */
