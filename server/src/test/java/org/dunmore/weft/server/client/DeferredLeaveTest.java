@@ -1,9 +1,16 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +71,46 @@ class DeferredLeaveTest {
         member.joinRoom(roomId).assertOk();
         healAndRestart();
         assertThat(getMembership()).isEqualTo(Membership.JOIN);
+    }
+
+    /** The request waits while the heal restores the earlier join. */
+    @ParameterizedTest
+    @CsvSource({"join, true, JOIN", "state, true, JOIN", "join, false, LEAVE"})
+    void laterJoinReplacesTheLeaveOnlyIfItSucceeds(String request, boolean succeeds, Membership expectedMembership) {
+        member.joinRoom(roomId).assertOk();
+        removeMemberInASplit("kick");
+        member.post(roomPath + "/leave", "{}").assertOk();
+        south.gateway.joinOutcome = new CompletableFuture<>();
+        CompletableFuture<ApiFixture.Reply> join = request.equals("join")
+                ? member.startRequest("POST", "/join/" + roomId, "{}")
+                : member.startRequest("PUT", roomPath + "/state/m.room.member/" + member.id, "{'membership':'join'}");
+        south.pullFrom(north, roomId);
+        ApiFixture.runOnLoop(() -> {
+            if (succeeds) {
+                south.gateway.joinOutcome.complete(null);
+            } else {
+                south.gateway.joinOutcome.completeExceptionally(
+                        new RemoteFailureException(RemoteFailureException.Reason.FORBIDDEN, "refused"));
+            }
+        });
+        assertThat(join.join().status()).isEqualTo(succeeds ? 200 : 403);
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(expectedMembership);
+    }
+
+    @Test
+    void declineOfARemoteInviteAfterAKickHoldsWhenAHealCancelsTheKick() {
+        member.joinRoom(roomId).assertOk();
+        removeMemberInASplit("kick");
+        EventBody invite =
+                new EventBody(owner.id, EventTypes.MEMBER, member.id, "{\"membership\":\"invite\"}".getBytes(UTF_8));
+        EventId inviteId = north.getRoom(roomId).getTipIds().getFirst();
+        ApiFixture.runOnLoop(() -> south.gateway.addInvite(member.id, RoomId.parse(roomId), inviteId, invite));
+        member.post(roomPath + "/leave", "{}").assertOk();
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(Membership.LEAVE);
     }
 
     private void removeMemberInASplit(String removal) {

@@ -1,9 +1,11 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
@@ -39,6 +41,9 @@ final class DeferredLeaves {
 
     private static final class RoomLeaves {
         final Map<String, Leave> leavesByUser = new HashMap<>();
+        /** One entry for each join that waits. */
+        final List<String> joiningUserIds = new ArrayList<>();
+
         int checkedFrontier = StateGraph.EMPTY_FRONTIER;
         boolean isChecking;
     }
@@ -77,6 +82,27 @@ final class DeferredLeaves {
                 room.getId().toString());
     }
 
+    /** Deletes the stored leave of a user whose later join is confirmed, whether or not that join wrote an event. */
+    void deleteLeave(RoomId roomId, String userId) {
+        RoomLeaves leaves = leavesByRoom.get(roomId);
+        if (leaves != null && leaves.leavesByUser.remove(userId) != null) {
+            table.delete(userId, roomId.toString());
+        }
+    }
+
+    /** Writes no leave of the user until {@code join} completes, because it would make that later request fail. */
+    <T> CompletableFuture<T> suspendLeave(RoomId roomId, String userId, CompletableFuture<T> join) {
+        RoomLeaves leaves = leavesByRoom.get(roomId);
+        if (leaves == null) {
+            return join;
+        }
+        leaves.joiningUserIds.add(userId);
+        return join.whenComplete((_, _) -> {
+            leaves.joiningUserIds.remove(userId);
+            leaves.checkedFrontier = StateGraph.EMPTY_FRONTIER;
+        });
+    }
+
     private Map<String, Leave> getLeaves(RoomId roomId) {
         return leavesByRoom.computeIfAbsent(roomId, _ -> new RoomLeaves()).leavesByUser;
     }
@@ -106,7 +132,9 @@ final class DeferredLeaves {
         for (String userId : List.copyOf(leaves.leavesByUser.keySet())) {
             Leave leave = Objects.requireNonNull(leaves.leavesByUser.get(userId));
             StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-            if (member == null || !Memberships.isPresent(member.getMembership())) {
+            if (member == null
+                    || !Memberships.isPresent(member.getMembership())
+                    || leaves.joiningUserIds.contains(userId)) {
                 continue;
             }
             boolean isJoin = member.getMembership() == Membership.JOIN;
@@ -117,8 +145,7 @@ final class DeferredLeaves {
                 memberships.changeMembership(room, userId, userId, Membership.LEAVE, leave.reason);
             }
             if (isRestored || isJoin) {
-                leaves.leavesByUser.remove(userId);
-                table.delete(userId, room.getId().toString());
+                deleteLeave(room.getId(), userId);
             }
         }
         leaves.checkedFrontier = room.getCurrentFrontier();

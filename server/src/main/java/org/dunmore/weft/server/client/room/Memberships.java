@@ -73,12 +73,10 @@ public final class Memberships {
 
     /** Completes with the room when this server holds its history and may author the user's join. */
     CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        return pendingJoins.failIfLeft(
-                userId,
-                context.gateway()
-                        .prepareJoin(roomId, userId, candidateServers)
-                        .thenCompose(_ -> rooms.prepareRoom(roomId)),
-                Room::getId);
+        CompletableFuture<Room> history = context.gateway()
+                .prepareJoin(roomId, userId, candidateServers)
+                .thenCompose(_ -> rooms.prepareRoom(roomId));
+        return pendingJoins.failIfLeft(userId, deferredLeaves.suspendLeave(roomId, userId, history), Room::getId);
     }
 
     CompletableFuture<Void> joinRoom(
@@ -87,13 +85,22 @@ public final class Memberships {
             if (!RoomAccess.isJoined(room, userId)) {
                 changeMembership(room, userId, userId, Membership.JOIN, reason);
             }
+            confirmJoin(roomId, userId);
         });
+    }
+
+    /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
+    void confirmJoin(RoomId roomId, String userId) {
+        deferredLeaves.deleteLeave(roomId, userId);
     }
 
     CompletableFuture<Void> leaveRoom(RoomId roomId, String userId, @Nullable String reason) {
         Optional<RoomGateway.RemoteInvite> invite = findRemoteInvite(userId, roomId);
         if (invite.isPresent()) {
-
+            Room storedRoom = context.rooms().findRoom(roomId);
+            if (storedRoom != null) {
+                deferredLeaves.addLeave(storedRoom, userId, reason);
+            }
             declinedInvites.addDecline(userId, invite.get(), reason);
             pendingJoins.recordLeave(userId, roomId);
             context.gateway().deleteInvite(userId, roomId);

@@ -122,10 +122,13 @@ public final class SendEndpoints {
                     } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {
                         aliases.validateCanonicalAlias(room, content);
                     }
-                    return createResponse(
-                            type.equals(EventTypes.MEMBER)
-                                    ? memberships.authorMemberEvent(room, sender, stateKey, content.object())
-                                    : rooms.authorEvent(room, sender, type, stateKey, content.object()));
+                    StoredEvent event = type.equals(EventTypes.MEMBER)
+                            ? memberships.authorMemberEvent(room, sender, stateKey, content.object())
+                            : rooms.authorEvent(room, sender, type, stateKey, content.object());
+                    if (isOwnJoin) {
+                        memberships.confirmJoin(roomId, sender);
+                    }
+                    return createResponse(event);
                 });
     }
 
