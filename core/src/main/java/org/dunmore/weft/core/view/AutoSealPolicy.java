@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,9 +20,9 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.view.EvasionEvidence.Batch;
 import org.dunmore.weft.core.view.EvasionEvidence.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +34,28 @@ public final class AutoSealPolicy {
     /** Limits the time that a poll takes from a catch-up. */
     private static final int MAX_EVENTS_PER_POLL = 4096;
 
+    /** The limit on {@link Evasions#getWorkCount} for all rooms in one poll, which the last event may exceed. */
+    private static final int MAX_WORK_PER_POLL = 50_000;
+
     /** Limits the time that a poll spends on the search for provisional seals after a start. */
     private static final int MAX_INITIAL_ROOMS_PER_POLL = 16;
 
-    /** Every pack of a backlog but the last has 256 events or 48 KiB of content, and so exceeds one of these two values. */
-    private static final int MIN_BULK_EVENT_COUNT = 64;
+    /** Every pack of a backlog but the last has 256 events or 48 KiB of content, and so reaches one of these two values. */
+    private static final int MIN_PACK_EVENT_COUNT = 256;
 
+    private static final int MIN_PACK_CONTENT_BYTES = 48 << 10;
+
+    private static final int MIN_BULK_EVENT_COUNT = 64;
     private static final int MIN_BULK_CONTENT_BYTES = 16 << 10;
 
     private final String serverName;
     private final ViewRegistry views;
     private final OriginProbe.Factory probeFactory;
     private final Int2ObjectMap<Watch> watchesByRoomNumber = new Int2ObjectOpenHashMap<>();
-    private final Set<Room> roomsToCheck = new LinkedHashSet<>();
+    private final SequencedSet<Room> roomsToCheck = new LinkedHashSet<>();
     private final ArrayDeque<Room> initialRooms;
     private long pollIndex;
+    private long remainingWork;
 
     /** An event that this server should author. */
     public record Action(Room room, EventBody body) {}
@@ -62,6 +70,9 @@ public final class AutoSealPolicy {
         final Map<String, Integer> positionsByUser = new TreeMap<>();
 
         final Set<String> provisionallySealedUsers = new TreeSet<>();
+
+        /** Whether a verdict was final. A new seal would show the void events, so a provisional one is kept instead. */
+        boolean hasFinalVerdict;
 
         Suspicion(EvasionEvidence evidence) {
             this.evidence = evidence;
@@ -84,15 +95,19 @@ public final class AutoSealPolicy {
     /** Examines the events and the answers that arrived since the last call. Call it about once a second. */
     public List<Action> pollActions() {
         pollIndex++;
+        remainingWork = MAX_WORK_PER_POLL;
         for (int count = 0; count < MAX_INITIAL_ROOMS_PER_POLL && !initialRooms.isEmpty(); count++) {
             roomsToCheck.add(initialRooms.remove());
         }
         List<Action> actions = new ArrayList<>();
         for (Room room : List.copyOf(roomsToCheck)) {
             Watch watch = watchesByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new Watch(room, 0));
-            boolean isBulk = watch.scanEvents();
-            if (!watch.judgeSuspicions(isBulk, actions) && watch.scannedLength == room.getLength()) {
+            boolean hadRemainingWork = remainingWork > 0;
+            Batch batch = watch.scanEvents();
+            if (!watch.judgeSuspicions(batch, actions) && watch.scannedLength == room.getLength()) {
                 roomsToCheck.remove(room);
+            } else if (hadRemainingWork && remainingWork <= 0) {
+                roomsToCheck.addLast(room);
             }
         }
         return actions;
@@ -107,54 +122,64 @@ public final class AutoSealPolicy {
         private final Room room;
         private final Evasions evasions;
         private final Map<SuspicionKey, Suspicion> suspicions = new LinkedHashMap<>();
+        private final ProvisionalSeals provisionalSeals;
         private int scannedStateCount;
-        private RoomState state = RoomState.EMPTY;
+        private boolean hasPartialScan;
+        private boolean hasSealEvent;
 
-        /** Whether a local user has removed a remote one or changed the power levels. If not, no event is examined. */
+        /** Whether a local user has removed a remote one or changed the power levels. */
         private boolean hasLocalModeration;
 
         Watch(Room room, int scannedLength) {
             this.room = room;
             this.scannedLength = scannedLength;
             evasions = new Evasions(room, views, AutoSealPolicy.this::isLocal);
+            provisionalSeals = new ProvisionalSeals(room, AutoSealPolicy.this::isLocal);
         }
 
-        /** Returns whether the new events that lack a part of the current state amount to a pack of a backlog. */
-        boolean scanEvents() {
+        Batch scanEvents() {
             scanStateEvents();
-            if (!hasLocalModeration) {
-                scannedLength = room.getLength();
-                return false;
+            if (hasSealEvent && provisionalSeals.updateSeals()) {
+                provisionalSeals.listSeals().forEach(this::watchSeal);
             }
-            RoomState oldState = state;
-            state = room.getCurrentState();
-            state.forEachDifference(oldState, (_, newEvent) -> watchIfProvisionalSeal(newEvent));
+            if (!hasLocalModeration && suspicions.isEmpty()) {
+                scannedLength = room.getLength();
+            }
             int eventCount = 0;
             long contentBytes = 0;
+            boolean continuesScan = hasPartialScan;
             int endPosition = Math.min(room.getLength(), scannedLength + MAX_EVENTS_PER_POLL);
-            for (; scannedLength < endPosition; scannedLength++) {
-                StoredEvent event = room.getEvent(scannedLength);
-                if (event.getFrontierBefore() != room.getCurrentFrontier() && ++eventCount < MIN_BULK_EVENT_COUNT) {
+            while (scannedLength < endPosition && remainingWork > 0) {
+                StoredEvent event = room.getEvent(scannedLength++);
+                if (event.getFrontierBefore() != room.getCurrentFrontier() && ++eventCount < MIN_PACK_EVENT_COUNT) {
                     contentBytes += event.getPackedBody().getContentLength();
                 }
-                StateEvent change = findEvadedChange(event);
-                if (change != null) {
-                    recordEvasion(event, change);
-                }
+                long startWork = evasions.getWorkCount();
+                examineEvent(event);
+                remainingWork -= 1 + evasions.getWorkCount() - startWork;
+                hasPartialScan = scannedLength < room.getLength();
             }
-            return eventCount >= MIN_BULK_EVENT_COUNT || contentBytes >= MIN_BULK_CONTENT_BYTES;
+            if (continuesScan || hasPartialScan) {
+                return Batch.PARTIAL;
+            }
+            if (eventCount >= MIN_PACK_EVENT_COUNT || contentBytes >= MIN_PACK_CONTENT_BYTES) {
+                return Batch.FULL_PACK;
+            }
+            return eventCount >= MIN_BULK_EVENT_COUNT || contentBytes >= MIN_BULK_CONTENT_BYTES
+                    ? Batch.BULK
+                    : Batch.SMALL;
         }
 
         /** Returns whether a suspicion needs further polls. */
-        boolean judgeSuspicions(boolean isBulk, List<Action> actions) {
+        boolean judgeSuspicions(Batch batch, List<Action> actions) {
             suspicions.forEach((key, suspicion) -> {
-                Verdict verdict = suspicion.evidence.pollVerdict(pollIndex, isBulk);
+                Verdict verdict = suspicion.evidence.pollVerdict(pollIndex, batch);
                 if (verdict != Verdict.NONE) {
                     sealUsers(suspicion, key.change, verdict, actions);
-                } else if (!suspicion.provisionallySealedUsers.isEmpty()
-                        && scannedLength == room.getLength()
-                        && suspicion.evidence.isQuiet(pollIndex)) {
-                    liftSeals(suspicion, key.change, actions);
+                } else if (scannedLength == room.getLength()
+                        && suspicion.provisionallySealedUsers.removeIf(
+                                userId -> liftSealIfQuiet(suspicion, key.change, userId, actions))) {
+                    suspicion.evidence.clearProvisionalEvidence();
                 }
             });
             return suspicions.values().stream().anyMatch(Suspicion::isActive);
@@ -165,60 +190,54 @@ public final class AutoSealPolicy {
                 StoredEvent event = room.getEvent(position);
                 if (change.equals(findEvadedChange(event))
                         && !views.getView(room).isVoid(event)) {
-                    // A server cannot reveal its void events a second time by settling.
-                    boolean isFinal = verdict == Verdict.FINAL || findLift(userId, change) != null;
-                    actions.add(new Action(room, AutomaticSeals.createSeal(userId, change, isFinal)));
+                    actions.add(new Action(room, AutomaticSeals.createSeal(userId, change, verdict == Verdict.FINAL)));
                 }
             });
             suspicion.positionsByUser.clear();
-        }
-
-        private void liftSeals(Suspicion suspicion, StateEvent change, List<Action> actions) {
-            for (String userId : suspicion.provisionallySealedUsers) {
-                StateEvent seal = findSeal(userId);
-                if (seal != null && change.equals(findProvisionalCause(seal))) {
-                    actions.add(new Action(room, AutomaticSeals.createLift(userId, change)));
-                }
+            if (verdict == Verdict.FINAL) {
+                suspicion.hasFinalVerdict = true;
+                suspicion.provisionallySealedUsers.clear();
             }
-            suspicion.provisionallySealedUsers.clear();
-            suspicion.evidence.clearProvisionalEvidence();
         }
 
-        private void watchIfProvisionalSeal(@Nullable StateEvent newEvent) {
-            StateEvent change = newEvent == null ? null : findProvisionalCause(newEvent);
-            if (newEvent != null && change != null) {
-                String userId = newEvent.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length());
-                Suspicion suspicion = getSuspicion(change, userId);
-                suspicion.provisionallySealedUsers.add(userId);
-                suspicion.evidence.startOffer();
+        /** Returns whether the seal of {@code userId} needs no further polls until the state changes. */
+        private boolean liftSealIfQuiet(Suspicion suspicion, StateEvent change, String userId, List<Action> actions) {
+            ProvisionalSeals.Seal seal = provisionalSeals.findSeal(userId);
+            if (seal == null || !seal.change().equals(change)) {
+                return true;
+            }
+            if (!suspicion.evidence.isQuiet(pollIndex, seal.liftCount())) {
+                return false;
+            }
+            String sender = provisionalSeals.findLiftSender(seal);
+            if (sender != null) {
+                actions.add(new Action(room, AutomaticSeals.createLift(sender, userId, change)));
+            }
+            return true;
+        }
+
+        private void watchSeal(ProvisionalSeals.Seal seal) {
+            if (provisionalSeals.findLiftSender(seal) != null) {
+                Suspicion suspicion = getSuspicion(seal.change(), seal.userId());
+                if (!suspicion.hasFinalVerdict && suspicion.provisionallySealedUsers.add(seal.userId())) {
+                    suspicion.evidence.startOffer();
+                }
             }
         }
 
         /** Reads the state graph, because a change that was overridden is in no lineage of the current state. */
         private void scanStateEvents() {
             StateGraph graph = room.getStateGraph();
-            for (; !hasLocalModeration && scannedStateCount < graph.getCommittedEventCount(); scannedStateCount++) {
+            for (; scannedStateCount < graph.getCommittedEventCount(); scannedStateCount++) {
                 StateEvent event = graph.getEvent(scannedStateCount);
                 boolean isRemoval =
                         (event.getMembership() == Membership.BAN || event.getMembership() == Membership.LEAVE)
                                 && !isLocal(event.getStateKey());
                 boolean isLevelChange =
                         event.getType().equals(EventTypes.POWER_LEVELS) && event.getReplacedEvent() != null;
-                hasLocalModeration = (isRemoval || isLevelChange) && isLocal(event.getSender());
+                hasLocalModeration |= (isRemoval || isLevelChange) && isLocal(event.getSender());
+                hasSealEvent |= event.getType().equals(EventTypes.SEAL);
             }
-        }
-
-        /** Returns the change that {@code event} names if it is this server's provisional seal of a remote user, or null. */
-        private @Nullable StateEvent findProvisionalCause(StateEvent event) {
-            if (!event.getType().equals(EventTypes.SEAL)
-                    || !isLocal(event.getSender())
-                    || !event.getStateKey().startsWith(StateChange.USER_SEAL_PREFIX)
-                    || isLocal(event.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length()))
-                    || !AutomaticSeals.isProvisional(room, event)) {
-                return null;
-            }
-            StateEvent change = Seals.findIgnoredEvent(room, event);
-            return change != null && change.getSender().equals(event.getSender()) ? change : null;
         }
 
         /** Returns the local user's change that a remote user's {@code event} ignores, unless a moderator permits that. */
@@ -246,18 +265,24 @@ public final class AutoSealPolicy {
         }
 
         /** A void event matters only as long as it postpones the lift of a provisional seal. */
-        private void recordEvasion(StoredEvent event, StateEvent change) {
+        private void examineEvent(StoredEvent event) {
+            if (!event.isAccepted() || event.isMerge() || event.getFrontierBefore() == room.getCurrentFrontier()) {
+                return;
+            }
             String userId = event.getSender();
-            if (!views.getView(room).isVoid(event)) {
+            if (hasSealEvent && views.getView(room).isVoid(event)) {
+                for (Suspicion suspicion : suspicions.values()) {
+                    if (suspicion.provisionallySealedUsers.contains(userId)) {
+                        suspicion.evidence.recordEvent(event.getPosition());
+                    }
+                }
+                return;
+            }
+            StateEvent change = findEvadedChange(event);
+            if (change != null) {
                 Suspicion suspicion = getSuspicion(change, userId);
                 suspicion.positionsByUser.put(userId, event.getPosition());
                 suspicion.evidence.recordEvent(event.getPosition());
-                return;
-            }
-            for (Suspicion suspicion : suspicions.values()) {
-                if (suspicion.provisionallySealedUsers.contains(userId)) {
-                    suspicion.evidence.recordEvent(event.getPosition());
-                }
             }
         }
 

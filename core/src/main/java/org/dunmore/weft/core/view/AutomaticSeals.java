@@ -19,11 +19,12 @@ final class AutomaticSeals {
 
     /** Returns a seal of the events of {@code userId} that ignore {@code change}, in the name of that event's sender. */
     static EventBody createSeal(String userId, StateEvent change, boolean isFinal) {
-        return createBody(userId, change, createContent(true, change).put(FINAL, isFinal));
+        return createBody(
+                change.getSender(), userId, createContent(true, change).put(FINAL, isFinal));
     }
 
-    static EventBody createLift(String userId, StateEvent change) {
-        return createBody(userId, change, createContent(false, change));
+    static EventBody createLift(String sender, String userId, StateEvent change) {
+        return createBody(sender, userId, createContent(false, change));
     }
 
     /** Returns whether a server wrote {@code seal} by itself, to set or to lift a seal. */
@@ -50,11 +51,8 @@ final class AutomaticSeals {
                 .put(Seals.IGNORED_EVENT, change.getId().toString());
     }
 
-    private static EventBody createBody(String userId, StateEvent change, ObjectNode content) {
+    private static EventBody createBody(String sender, String userId, ObjectNode content) {
         return new EventBody(
-                change.getSender(),
-                EventTypes.SEAL,
-                StateChange.USER_SEAL_PREFIX + userId,
-                Json.MAPPER.writeValueAsBytes(content));
+                sender, EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + userId, Json.MAPPER.writeValueAsBytes(content));
     }
 }

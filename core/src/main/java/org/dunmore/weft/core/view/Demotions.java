@@ -15,6 +15,7 @@ final class Demotions {
 
     private final Room room;
     private final Map<Right, Search> searches = new HashMap<>();
+    private long visitedEventCount;
 
     /** Something that a user may do under some power levels. Equal rights share their searches. */
     sealed interface Right {
@@ -36,6 +37,11 @@ final class Demotions {
         this.room = room;
     }
 
+    /** Returns how many power levels events all searches have visited. */
+    long getVisitedEventCount() {
+        return visitedEventCount;
+    }
+
     /** Follows replaced power levels events, from the current one, to the first before which {@code right} was granted. */
     @Nullable
     StateEvent findDemotion(Right right) {
@@ -46,6 +52,7 @@ final class Demotions {
         Search cached = searches.get(right);
         StateEvent levels = current;
         for (; levels != null; levels = levels.getReplacedEvent()) {
+            visitedEventCount++;
             if (cached != null && cached.levels.equals(levels)) {
                 levels = cached.demotion;
                 break;

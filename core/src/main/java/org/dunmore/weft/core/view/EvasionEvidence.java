@@ -6,29 +6,57 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 
 /**
- * Collects the evidence that one server ignores one change on purpose (docs/history.md#automatic-seals). Only arrivals of
- * events that ignore the change are evidence, never elapsed time. Intervals are counted in polls, so a pause adds nothing.
+ * Collects the evidence that one server ignores one change on purpose (docs/history.md#automatic-seals). Every verdict needs
+ * arrivals of events that ignore the change. Intervals are counted in polls, so a pause adds nothing.
  *
  * <p>The server is <em>settled</em> when its heads show that it holds the change, and this server holds all those heads.
  */
 final class EvasionEvidence {
-    /** An honest server that was restored causes one contradiction for each peer that returns a further part of its loss. */
-    private static final int MAX_CONTRADICTION_COUNT = 4;
+    private static final int MIN_FINAL_CONTRADICTION_COUNT = 4;
+
+    /** A steady attacker reaches this count in about a minute. */
+    private static final int MAX_CONTRADICTION_COUNT = 20;
 
     private static final int CONTRADICTION_EXPIRY_POLLS = 300;
     private static final int MAX_UNEXPLAINED_ARRIVAL_COUNT = 60;
+
+    /** The limit on unexplained arrivals until the server answers the first request of an offer. */
+    private static final int MAX_UNANSWERED_ARRIVAL_COUNT = 8;
+
     private static final int UNEXPLAINED_ARRIVAL_INTERVAL_POLLS = 10;
+
+    /** The limit on the polls with an idle connection that precede unexplained arrivals. */
+    private static final int MAX_IDLE_POLLS = 3600;
+
+    /** One stall of any length, such as a full disk, adds at most this to {@link #idlePollCount}. */
+    private static final int MAX_IDLE_POLLS_PER_ARRIVAL = 600;
 
     /** The limit on a backlog, which is five times the largest gap that Weft is designed for. */
     private static final int MAX_EVENT_COUNT = 1_000_000;
 
     private static final int QUIET_POLLS = 30;
 
+    /** The quiet period before the second lift for one change. It doubles for each further lift. */
+    private static final int REPEATED_QUIET_POLLS = 3600;
+
+    private static final int MAX_QUIET_PERIOD_DOUBLINGS = 5;
+
+    /** The events of the room that one poll examined. */
+    enum Batch {
+        SMALL,
+        /** As many concurrent events as a part of a pack may have. */
+        BULK,
+        /** As many concurrent events as every pack of a backlog but the last has. */
+        FULL_PACK,
+        /** A part of what had arrived. Its size results from a limit on the poll, and is no evidence. */
+        PARTIAL
+    }
+
     enum Verdict {
         NONE,
-        /** The server has not settled, and nothing explains its events. An honest server settles later. */
+        /** No backlog explains the server's events. An honest server settles and becomes quiet later. */
         PROVISIONAL,
-        /** The server has repeatedly settled on one connection, and further events have followed each time. */
+        /** Further events have followed more settlements on one connection than other servers can explain. */
         FINAL
     }
 
@@ -37,7 +65,11 @@ final class EvasionEvidence {
     private final OriginProbe probe;
     private final ArrayDeque<EventId> missingHeadIds = new ArrayDeque<>();
 
+    /** The length of the log at the first suspicion, which bounds what the server needs before it has the change. */
+    private final int maxForeignEventCount;
+
     private boolean isOffering;
+    private boolean hasAnswer;
     private boolean holdsChange;
     private long answerConnectionId = -1;
     private long foreignEventCount;
@@ -52,8 +84,12 @@ final class EvasionEvidence {
 
     private boolean hasUnconfirmedContradiction;
     private int contradictionCount;
+    private int recentContradictionCount;
     private long contradictionPoll;
     private int unexplainedArrivalCount;
+    private int unansweredArrivalCount;
+    private int idlePollCount;
+    private int idlePollsSinceArrival;
     private long nextUnexplainedArrivalPoll;
     private long lastActivityPoll;
     private int eventCount;
@@ -62,6 +98,7 @@ final class EvasionEvidence {
         this.room = room;
         this.change = change;
         this.probe = probe;
+        maxForeignEventCount = room.getLength();
     }
 
     /** Records an event of the server that ignores the change. */
@@ -73,6 +110,8 @@ final class EvasionEvidence {
     void startOffer() {
         if (!isOffering) {
             isOffering = true;
+            hasAnswer = false;
+            unansweredArrivalCount = 0;
             holdsChange = false;
             probe.startOffer();
         }
@@ -82,9 +121,12 @@ final class EvasionEvidence {
         return isOffering;
     }
 
-    /** Returns whether the server has settled, and no event has followed for {@link #QUIET_POLLS}. */
-    boolean isQuiet(long pollIndex) {
-        return !isOffering && pollIndex - lastActivityPoll >= QUIET_POLLS;
+    /** Returns whether the server has settled, and no event has followed for the period that {@code liftCount} earlier lifts require. */
+    boolean isQuiet(long pollIndex, int liftCount) {
+        int quietPolls = liftCount == 0
+                ? QUIET_POLLS
+                : REPEATED_QUIET_POLLS << Math.min(liftCount - 1, MAX_QUIET_PERIOD_DOUBLINGS);
+        return !isOffering && pollIndex - lastActivityPoll >= quietPolls;
     }
 
     void clearProvisionalEvidence() {
@@ -92,33 +134,49 @@ final class EvasionEvidence {
         eventCount = 0;
     }
 
-    /** @param isBulk whether this poll found as many concurrent events in the room as a pack of a backlog has */
-    Verdict pollVerdict(long pollIndex, boolean isBulk) {
+    Verdict pollVerdict(long pollIndex, Batch batch) {
         OriginProbe.Holdings holdings = probe.takeHoldings();
         if (holdings != null) {
             recordHoldings(holdings);
         }
-        boolean isOverLimit = arrivalPosition >= 0 && judgeArrival(pollIndex, isBulk);
+        if (isOffering && probe.hasIdleConnection() && !probe.isBacklogPending()) {
+            idlePollsSinceArrival = Math.min(idlePollsSinceArrival + 1, MAX_IDLE_POLLS_PER_ARRIVAL);
+        }
+        boolean isOverLimit = arrivalPosition >= 0 && judgeArrival(pollIndex, batch);
         arrivalPosition = -1;
         while (!missingHeadIds.isEmpty() && examineHead(missingHeadIds.element())) {
             missingHeadIds.remove();
         }
         if (isOffering && holdsChange && missingHeadIds.isEmpty() && recordSettlement(pollIndex)) {
-            return Verdict.FINAL;
+            // If the server has lost events, each other origin of the room can return a longer part of them once.
+            int finalCount = Math.max(
+                    MIN_FINAL_CONTRADICTION_COUNT, room.getChains().getOrigins().size());
+            if (recentContradictionCount >= finalCount) {
+                return Verdict.FINAL;
+            }
+            isOverLimit |= contradictionCount >= Math.min(finalCount, MAX_CONTRADICTION_COUNT);
         }
         return isOverLimit ? Verdict.PROVISIONAL : Verdict.NONE;
     }
 
     private void recordHoldings(OriginProbe.Holdings holdings) {
+        hasAnswer = true;
         answerConnectionId = holdings.connectionId();
         holdsChange = false;
         missingHeadIds.clear();
         holdings.headIds().stream().filter(headId -> !examineHead(headId)).forEach(missingHeadIds::add);
-        if (!holdsChange && holdings.foreignEventCount() > foreignEventCount) {
+        long reportedCount = Math.min(holdings.foreignEventCount(), maxForeignEventCount);
+        if (!holdsChange && reportedCount > foreignEventCount) {
             // The server is receiving the events that precede the change.
             unexplainedArrivalCount = 0;
+            clearIdlePolls();
         }
-        foreignEventCount = Math.max(foreignEventCount, holdings.foreignEventCount());
+        foreignEventCount = Math.max(foreignEventCount, reportedCount);
+    }
+
+    private void clearIdlePolls() {
+        idlePollCount = 0;
+        idlePollsSinceArrival = 0;
     }
 
     /** Returns whether this server holds {@code headId}, and records whether that event follows the change. */
@@ -130,40 +188,56 @@ final class EvasionEvidence {
     }
 
     /** Returns whether the arrival at {@link #arrivalPosition} exceeds a limit for a provisional seal. */
-    private boolean judgeArrival(long pollIndex, boolean isBulk) {
+    private boolean judgeArrival(long pollIndex, Batch batch) {
         if (!isOffering && arrivalPosition < settledLength && settledConnectionId >= 0) {
             return false;
         }
         lastActivityPoll = pollIndex;
         startOffer();
         boolean isBacklogPending = probe.isBacklogPending();
-        hasUnconfirmedContradiction |= arrivalPosition >= settledLength && !isBulk && !isBacklogPending;
-        boolean isBacklog = isBulk && (isBacklogPending || !missingHeadIds.isEmpty());
+        hasUnconfirmedContradiction |= arrivalPosition >= settledLength && batch == Batch.SMALL && !isBacklogPending;
+        // A server that has no member announces no backlog, so its missing heads are the only report.
+        if (batch == Batch.FULL_PACK && (isBacklogPending || !missingHeadIds.isEmpty())) {
+            // Duplicates shorten some packs of an honest backlog.
+            unexplainedArrivalCount = Math.max(0, unexplainedArrivalCount - 1);
+            clearIdlePolls();
+            return eventCount > MAX_EVENT_COUNT;
+        }
+        boolean isBacklog = batch == Batch.PARTIAL || (batch == Batch.BULK && isBacklogPending);
         if (isBacklog || pollIndex < nextUnexplainedArrivalPoll || !probe.hasIdleConnection()) {
             return eventCount > MAX_EVENT_COUNT;
         }
         nextUnexplainedArrivalPoll = pollIndex + UNEXPLAINED_ARRIVAL_INTERVAL_POLLS;
-        return ++unexplainedArrivalCount >= MAX_UNEXPLAINED_ARRIVAL_COUNT;
+        idlePollCount += idlePollsSinceArrival;
+        idlePollsSinceArrival = 0;
+        return ++unexplainedArrivalCount >= MAX_UNEXPLAINED_ARRIVAL_COUNT
+                || (!hasAnswer && batch != Batch.FULL_PACK && ++unansweredArrivalCount >= MAX_UNANSWERED_ARRIVAL_COUNT)
+                || idlePollCount >= MAX_IDLE_POLLS;
     }
 
-    /** Returns whether the settlement confirms the last contradiction that a final seal needs. */
+    /** Returns whether the settlement confirms a contradiction. */
     private boolean recordSettlement(long pollIndex) {
         // A restore ends the connection, so it cannot explain an event between two settlements on one connection.
         boolean isSameConnection = answerConnectionId == settledConnectionId;
-        if (!isSameConnection || pollIndex - contradictionPoll > CONTRADICTION_EXPIRY_POLLS) {
+        if (!isSameConnection) {
             contradictionCount = 0;
+        }
+        if (!isSameConnection || pollIndex - contradictionPoll > CONTRADICTION_EXPIRY_POLLS) {
+            recentContradictionCount = 0;
         }
         boolean isContradiction = isSameConnection && hasUnconfirmedContradiction;
         if (isContradiction) {
             contradictionCount++;
+            recentContradictionCount++;
             contradictionPoll = pollIndex;
         }
         hasUnconfirmedContradiction = false;
         settledConnectionId = answerConnectionId;
         settledLength = room.getLength();
         lastActivityPoll = pollIndex;
+        clearIdlePolls();
         isOffering = false;
         probe.stopOffer();
-        return isContradiction && contradictionCount >= MAX_CONTRADICTION_COUNT;
+        return isContradiction;
     }
 }

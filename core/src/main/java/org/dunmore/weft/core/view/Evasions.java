@@ -29,6 +29,7 @@ final class Evasions {
     private final Map<SearchKey, Optional<StateEvent>> searches = new HashMap<>();
 
     private int searchFrontier = -1;
+    private long candidateCount;
 
     /** Only the changes whose sender {@code moderatorFilter} accepts are found. */
     Evasions(Room room, ViewRegistry views, Predicate<String> moderatorFilter) {
@@ -64,14 +65,21 @@ final class Evasions {
                 .orElse(null);
     }
 
+    /** Returns a counter of the work of all searches and of the room's state graph, in units of about one microsecond. */
+    long getWorkCount() {
+        return room.getStateGraph().getWorkCount() + candidateCount + demotions.getVisitedEventCount();
+    }
+
     private Optional<StateEvent> findOverriddenRevocation(StoredEvent event, Demotions.SendRight right) {
         RightRevocations revocations = views.getView(room).getRevocations();
         List<StateEvent> matches = new ArrayList<>(1);
         var _ = revocations.hasConcurrentRevocation(
                 event,
-                revocation -> moderatorFilter.test(revocation.getSender())
-                        && isOverridden(revocation)
-                        && deniesRight(revocation, right)
+                candidate -> {
+                    candidateCount++;
+                    return moderatorFilter.test(candidate.getSender()) && isOverridden(candidate);
+                },
+                revocation -> deniesRight(revocation, right)
                         && revocations.isEffective(revocation)
                         && matches.add(revocation));
         return matches.stream().findFirst();

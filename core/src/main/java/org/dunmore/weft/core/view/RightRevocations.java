@@ -63,13 +63,21 @@ public final class RightRevocations {
 
     /** Returns whether a revocation of the sender that {@code filter} accepts is concurrent with the accepted {@code event}. */
     public boolean hasConcurrentRevocation(StoredEvent event, Predicate<StateEvent> filter) {
+        return hasConcurrentRevocation(event, _ -> true, filter);
+    }
+
+    /** {@code candidateFilter} is applied before any power levels are read, so it also gets events that revoke nothing. */
+    boolean hasConcurrentRevocation(
+            StoredEvent event, Predicate<StateEvent> candidateFilter, Predicate<StateEvent> filter) {
         String sender = event.getSender();
         boolean isRedaction = !event.isState() && event.getType().equals(EventTypes.REDACTION);
-        return hasConcurrentCandidate(new Key(EventTypes.MEMBER, sender), event, filter)
+        return hasConcurrentCandidate(new Key(EventTypes.MEMBER, sender), event, candidateFilter.and(filter))
                 || hasConcurrentCandidate(
                         POWER_LEVELS_KEY,
                         event,
-                        levels -> isDemotion(new DemotionQuery(levels, sender, isRedaction)) && filter.test(levels));
+                        levels -> candidateFilter.test(levels)
+                                && isDemotion(new DemotionQuery(levels, sender, isRedaction))
+                                && filter.test(levels));
     }
 
     /**

@@ -66,7 +66,7 @@ class BackdateAfterBanTest {
         "mute, CONFIRMED, 15",
         "mute, NOT_YET_HELD, 630",
         "ban, INVENTED_TIP, 630",
-        "ban, NO_HEADS, 630",
+        "ban, NO_HEADS, 85",
         "mute, INVENTED_HEAD, 630"
     })
     void anEvadingUserIsSealedAndErasesNothing(String change, Answer attackerAnswer, int sealSeconds) {

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,6 +91,44 @@ class HonestSealFaultTest {
         fixture.restartServer(1, server -> server.restoreDisk(snapshot));
         fixture.getNetwork().healNetwork(simulation.selectServers(0), simulation.selectServers(1));
         simulation.runFor(60_000);
+
+        healNetwork();
+    }
+
+    /** Servers 2 to 7 each hold five more of the events that server 1 has lost, and return in that order. */
+    @Test
+    void successiveReturnsOfLostEventsVoidNothing() {
+        simulation = new Simulation(1, 8);
+        fixture = Fixture.createFixture(simulation, 8);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.splitNetwork(0);
+        changeRights("mute");
+        for (int holderIndex = 2; holderIndex < 8; holderIndex++) {
+            sendBacklog(1, 5, 100);
+            awaitConfirmedEvents(holderIndex);
+            fixture.splitNetwork(holderIndex);
+        }
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        for (int serverIndex = 1; serverIndex < 8; serverIndex++) {
+            fixture.getNetwork()
+                    .healNetwork(
+                            simulation.getServers().subList(0, serverIndex), simulation.selectServers(serverIndex));
+            simulation.runFor(60_000);
+        }
+
+        healNetwork();
+    }
+
+    /** Server 0 receives a slow backlog through server 2, which has reached server 1 first. */
+    @ParameterizedTest
+    @CsvSource({"100, mute", "4000, mute", "4000, leave"})
+    void slowBacklogThroughAnotherServerOfTheSiteVoidsNothing(int textLength, String change) {
+        startServers(16_000);
+        fixture.splitNetwork(1);
+        sendBacklog(1, 6000 * 1000 / (textLength + 100), textLength);
+        changeRights(change);
+        fixture.getNetwork().healNetwork(simulation.selectServers(2), simulation.selectServers(1));
+        simulation.runFor(180_000);
 
         healNetwork();
     }

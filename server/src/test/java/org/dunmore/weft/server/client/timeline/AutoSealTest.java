@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.StateEvent;
@@ -13,12 +14,15 @@ import org.dunmore.weft.server.client.FakeOriginProbe;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** East never fetches West's events, as a server that ignores them. Each test answers the probes itself. */
 class AutoSealTest extends TwoServerRoom {
     private static final int CONTRADICTION_COUNT = 4;
     private static final int UNEXPLAINED_ARRIVAL_COUNT = 60;
+    private static final String PADDED_TEXT = "x".repeat(20_000);
 
     private long connectionId = 1;
 
@@ -215,17 +219,17 @@ class AutoSealTest extends TwoServerRoom {
     @Test
     void doesNotSealWhileTheServerReceivesEventsThatPrecedeTheChange() {
         creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
         for (int eventCount = 1; eventCount < 5; eventCount++) {
+            answerWithoutChange(eventCount);
             sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT - 1);
-            west.probes.getLast().holdings =
-                    new OriginProbe.Holdings(connectionId, east.getRoom(room).getTipIds(), eventCount);
         }
 
         assertThat(findSeal()).isNull();
     }
 
     @Test
-    void provisionalSealIsLiftedOnceWhenTheServerSettles() {
+    void provisionalSealIsLiftedWhenTheServerSettlesAndASecondOneAfterAnHour() {
         creator.setMembership(room, bob, "ban");
         sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
         sendFromBob("delayed");
@@ -240,6 +244,179 @@ class AutoSealTest extends TwoServerRoom {
         settleOffer();
         west.advanceSeconds(600);
         assertThat(alice.readTexts(room)).doesNotContain("void");
+        west.advanceSeconds(2990);
+        assertThat(alice.readTexts(room)).doesNotContain("void");
+        west.advanceSeconds(11);
+        assertThat(alice.readTexts(room)).contains("void");
+    }
+
+    /** East has lost events, and each further server returns a longer part of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 18})
+    void doesNotSealForOneContradictionFromEachOtherServer(int holderCount) {
+        joinServers(holderCount);
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        sendContradictions(holderCount);
+        assertThat(findSeal()).isNull();
+
+        sendContradictions(2);
+        assertThat(findSeal()).isNotNull();
+    }
+
+    /** With 30 other servers, 20 contradictions cause a provisional seal, and 32 keep it. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 32})
+    void sealInALargeRoomIsLiftedIfOtherServersExplainTheContradictions(int contradictionCount) {
+        joinServers(30);
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        sendContradictions(20);
+        assertThat(findSeal()).isNotNull();
+        sendContradictions(contradictionCount - 20);
+        alice.setState(room, EventTypes.MEMBER, alice.id(), "{'membership':'join','displayname':'Alice'}");
+        west.advanceSeconds(31);
+
+        assertThat(alice.readTexts(room)).hasSize(1 + (contradictionCount == 30 ? 30 : 20));
+    }
+
+    @Test
+    void contradictionsOverFiveMinutesApartCauseOnlyAProvisionalSeal() {
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        for (int index = 0; index < CONTRADICTION_COUNT; index++) {
+            assertThat(findSeal()).isNull();
+            west.advanceSeconds(301);
+            sendContradictions(1);
+        }
+        sendFromBob("delayed");
+        assertThat(alice.readTexts(room)).doesNotContain("delayed");
+        settleOffer();
+        west.advanceSeconds(31);
+
+        assertThat(alice.readTexts(room)).contains("delayed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void arrivalIsNoContradictionIfItIsBulkOrABacklogIsPending(boolean isBulk) {
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        west.probes.getLast().isBacklogPending = !isBulk;
+        for (int index = 0; index < 5 * CONTRADICTION_COUNT; index++) {
+            settleOffer();
+            sendFromBob(isBulk ? PADDED_TEXT : "small");
+        }
+
+        assertThat(findSeal()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealsAfterEightArrivalsWithoutAnAnswer(boolean isBulk) {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal(isBulk ? PADDED_TEXT : "small", 10, () -> {}))
+                .isEqualTo(80);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 10, 600", "20000, 10, 600", "48000, 2, 592", "1, 300, 3900"})
+    void sealsAServerWhoseHeadNeverArrives(int textLength, int intervalSeconds, int expectedSeconds) {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal("x".repeat(textLength), intervalSeconds, this::answerWithMissingHead))
+                .isEqualTo(expectedSeconds);
+    }
+
+    @Test
+    void announcedBacklogDoesNotExplainSmallArrivals() {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal("small", 10, () -> {
+                    answerWithMissingHead();
+                    west.probes.getLast().isBacklogPending = true;
+                }))
+                .isEqualTo(600);
+    }
+
+    @Test
+    void doesNotSealForAnUnannouncedBacklogWithSomeShortPacks() {
+        creator.setMembership(room, bob, "ban");
+        for (int pack = 0; pack < 3 * UNEXPLAINED_ARRIVAL_COUNT; pack++) {
+            sendFromBob(pack % 2 == 0 ? "x".repeat(50_000) : "short");
+            answerWithMissingHead();
+            west.advanceSeconds(59);
+        }
+
+        assertThat(findSeal()).isNull();
+    }
+
+    @Test
+    void progressBeyondTheLogAtTheFirstSuspicionExplainsNothing() {
+        creator.setMembership(room, bob, "ban");
+        int roomLength = west.getRoom(room).getLength();
+        AtomicInteger foreignEventCount = new AtomicInteger();
+
+        assertThat(measureSecondsUntilSeal("small", 10, () -> answerWithoutChange(foreignEventCount.incrementAndGet())))
+                .isBetween(600, 620 + 10 * roomLength);
+    }
+
+    @Test
+    @ExpectedToFail("an honest backlog that takes over an hour is the same input: HonestSealFaultTest")
+    void sealsAServerThatImitatesABacklogWithinAnHour() {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal("x".repeat(50_000), 15, this::answerWithMissingHead))
+                .isLessThanOrEqualTo(3615);
+    }
+
+    @Test
+    @ExpectedToFail("a lift adds no events to a timeline of /sync")
+    void messagesThatALiftShowsReachSync() {
+        creator.setMembership(room, bob, "ban");
+        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
+        sendFromBob("delayed");
+        String token = alice.get("/sync").body().path("next_batch").stringValue();
+        settleOffer();
+        west.advanceSeconds(31);
+
+        assertThat(alice.get("/sync?since=" + token).body().toString()).contains("delayed");
+    }
+
+    /** The successor is on the sealing server or on a third one, and may rejoin only after the quiet period. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void anotherModeratorLiftsTheSealOfOneWhoLeft(boolean isOnThirdServer, boolean rejoinsLate) {
+        TestServer server = isOnThirdServer ? joinServers(1).getFirst() : west;
+        TestUser successor = isOnThirdServer ? server.getUser("member") : creator;
+        creator.setState(
+                room,
+                EventTypes.POWER_LEVELS,
+                "",
+                "{'users':{'%s':50%s}}".formatted(alice.id(), isOnThirdServer ? ",'" + successor.id() + "':50" : ""));
+        alice.setMembership(room, bob, "ban");
+        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
+        sendFromBob("delayed");
+        alice.setMembership(room, alice, "leave");
+        if (isOnThirdServer || rejoinsLate) {
+            creator.setMembership(room, creator, "leave");
+        }
+        if (rejoinsLate) {
+            settleOffer();
+            west.advanceSeconds(600);
+            creator.joinRoom(room);
+        }
+        if (isOnThirdServer) {
+            server.pullFrom(west, room);
+        }
+        server.advanceSeconds(600);
+        assertThat(successor.readTexts(room)).doesNotContain("delayed");
+        server.probes.getLast().holdings =
+                new OriginProbe.Holdings(connectionId, server.getRoom(room).getTipIds(), 0);
+        server.advanceSeconds(32);
+
+        assertThat(successor.readTexts(room)).contains("delayed");
     }
 
     /** The content is that of a seal that d310361 wrote after a timeout. */
@@ -266,6 +443,49 @@ class AutoSealTest extends TwoServerRoom {
 
         assertThat(alice.readTexts(room)).isEqualTo(isAutomatic ? List.of("backlog") : List.of());
         assertOneHistory();
+    }
+
+    private List<TestServer> joinServers(int count) {
+        List<TestServer> servers = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            TestServer server = new TestServer("camp" + index + ".test");
+            server.pullFrom(west, room);
+            server.getUser("member").joinRoom(room);
+            west.pullFrom(server, room);
+            servers.add(server);
+        }
+        return servers;
+    }
+
+    private void sendContradictions(int count) {
+        if (west.probes.getLast().isOffering) {
+            settleOffer();
+        }
+        for (int index = 0; index < count; index++) {
+            sendFromBob("evasion");
+            settleOffer();
+        }
+    }
+
+    /** Sends {@code text} and runs {@code answerAction} once in each interval, until a seal exists or for 4,000 s. */
+    private int measureSecondsUntilSeal(String text, int intervalSeconds, Runnable answerAction) {
+        int seconds = 0;
+        for (; findSeal() == null && seconds < 4000; seconds += intervalSeconds) {
+            sendFromBob(text);
+            answerAction.run();
+            west.advanceSeconds(intervalSeconds - 1);
+        }
+        return seconds;
+    }
+
+    private void answerWithoutChange(int foreignEventCount) {
+        west.probes.getLast().holdings =
+                new OriginProbe.Holdings(connectionId, east.getRoom(room).getTipIds(), foreignEventCount);
+    }
+
+    private void answerWithMissingHead() {
+        west.probes.getLast().holdings =
+                new OriginProbe.Holdings(connectionId, List.of(EventId.parse("$" + "A".repeat(43))), 0);
     }
 
     private void sendUnexplainedEvents(int count) {

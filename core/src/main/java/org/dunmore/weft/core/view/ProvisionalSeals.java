@@ -1,0 +1,122 @@
+package org.dunmore.weft.core.view;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
+
+/** The provisional seals of remote users in one room's current state, and the local users in whose names they are lifted. */
+final class ProvisionalSeals {
+    private final Room room;
+    private final Predicate<String> localUserFilter;
+    private final Map<String, Seal> sealsByUser = new TreeMap<>();
+    private RoomState state = RoomState.EMPTY;
+    private int frontier = -1;
+
+    /** The joined local user with the highest level in the state of {@link #topLocalUserFrontier}. */
+    private @Nullable String topLocalUser;
+
+    private int topLocalUserFrontier = -1;
+
+    /** @param liftCount how many lifts of the user's seal lie between {@code change} and this seal */
+    record Seal(String userId, StateEvent change, int liftCount) {}
+
+    ProvisionalSeals(Room room, Predicate<String> localUserFilter) {
+        this.room = room;
+        this.localUserFilter = localUserFilter;
+    }
+
+    /** Reads the current state, and returns whether it has changed since the last call. */
+    boolean updateSeals() {
+        if (frontier == room.getCurrentFrontier()) {
+            return false;
+        }
+        frontier = room.getCurrentFrontier();
+        RoomState oldState = state;
+        state = room.getCurrentState();
+        state.forEachDifference(oldState, (oldEvent, newEvent) -> {
+            StateEvent event = newEvent != null ? newEvent : oldEvent;
+            if (event != null
+                    && event.getType().equals(EventTypes.SEAL)
+                    && event.getStateKey().startsWith(StateChange.USER_SEAL_PREFIX)) {
+                sealsByUser.compute(
+                        event.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length()),
+                        (userId, _) -> newEvent == null ? null : readSeal(userId, newEvent));
+            }
+        });
+        return true;
+    }
+
+    List<Seal> listSeals() {
+        return List.copyOf(sealsByUser.values());
+    }
+
+    @Nullable
+    Seal findSeal(String userId) {
+        return sealsByUser.get(userId);
+    }
+
+    /**
+     * Returns the local user who lifts {@code seal}, or null. That is its sender while the state authorizes the sender, and
+     * otherwise the local user with the highest level, on every server where that level suffices.
+     */
+    @Nullable
+    String findLiftSender(Seal seal) {
+        String sender = seal.change.getSender();
+        if (isAuthorized(sender, seal)) {
+            return localUserFilter.test(sender) ? sender : null;
+        }
+        if (topLocalUserFrontier != frontier) {
+            topLocalUserFrontier = frontier;
+            topLocalUser = findTopLocalUser();
+        }
+        return topLocalUser != null && isAuthorized(topLocalUser, seal) ? topLocalUser : null;
+    }
+
+    private boolean isAuthorized(String userId, Seal seal) {
+        PowerLevels levels = state.getPowerLevels();
+        long level = levels.getUserLevel(userId);
+        return state.getMembership(userId) == Membership.JOIN
+                && level >= levels.getBanLevel()
+                && level > levels.getUserLevel(seal.userId);
+    }
+
+    private @Nullable String findTopLocalUser() {
+        List<String> userIds = new ArrayList<>();
+        state.forEach(event -> {
+            if (event.getMembership() == Membership.JOIN && localUserFilter.test(event.getStateKey())) {
+                userIds.add(event.getStateKey());
+            }
+        });
+        return userIds.stream()
+                .max(Comparator.comparingLong(state.getPowerLevels()::getUserLevel))
+                .orElse(null);
+    }
+
+    private @Nullable Seal readSeal(String userId, StateEvent event) {
+        if (localUserFilter.test(userId) || !AutomaticSeals.isProvisional(room, event)) {
+            return null;
+        }
+        StateEvent change = Seals.findIgnoredEvent(room, event);
+        if (change == null || !change.getSender().equals(event.getSender())) {
+            return null;
+        }
+        int liftCount = 0;
+        for (StateEvent earlier = event.getReplacedEvent();
+                earlier != null && room.getStateGraph().includesEvent(earlier.getFrontierBefore(), change);
+                earlier = earlier.getReplacedEvent()) {
+            liftCount += Seals.isInForce(room, earlier) ? 0 : 1;
+        }
+        return new Seal(userId, change, liftCount);
+    }
+}
