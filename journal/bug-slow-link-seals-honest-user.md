@@ -18,6 +18,8 @@ The tests missed it because a random run lasts 50 s and limits its bulk traffic 
 - The seals of d310361 count as provisional, so an upgraded server lifts those that it wrote.
 - `Evasions` also finds a kick or demotion that a concurrent event has overridden. Before, such a change never led to a seal.
 
+The thresholds and costs here were revised in [bug-returned-events-seal-honest-user.md](bug-returned-events-seal-honest-user.md) and [bug-padded-messages-avoid-seal.md](bug-padded-messages-avoid-seal.md).
+
 ## What cannot be done
 
 No proof exists that an event was written after its origin had the change: the origin chooses the timestamp and the parents, and can present any event as part of a backlog or of a lost disk.
