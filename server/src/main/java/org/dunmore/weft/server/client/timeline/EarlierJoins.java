@@ -1,12 +1,13 @@
 package org.dunmore.weft.server.client.timeline;
 
+import static java.util.Objects.requireNonNull;
+
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Memberships;
-import org.jspecify.annotations.Nullable;
 
 /** Finds what a client may hold of a room for which its token has no cursor. A join counts even if resolution dropped it. */
 final class EarlierJoins {
@@ -40,18 +41,27 @@ final class EarlierJoins {
         StateEvent departure = version.length() == 0
                 ? null
                 : Memberships.findDeparture(graph.getStateEvent(version.frontier(), EventTypes.MEMBER, userId));
-        StateEvent last = departure != null ? departure : findLastJoin(graph, userId, version.length());
-        return last == null ? 0 : last.getPosition() + 1;
-    }
-
-    private static @Nullable StateEvent findLastJoin(StateGraph graph, String userId, int endPosition) {
-        for (int index = graph.getCommittedEventCount() - 1; endPosition > 0 && index >= 0; index--) {
+        // The client stopped at whichever removal of that join won at the time, so at the first one or later.
+        int joinPosition = departure == null
+                ? -1
+                : requireNonNull(departure.getReplacedEvent()).getPosition();
+        int resumePosition = 0;
+        for (int index = graph.getCommittedEventCount() - 1;
+                version.length() > 0 && index >= 0 && graph.getEvent(index).getPosition() > joinPosition;
+                index--) {
             StateEvent event = graph.getEvent(index);
-            if (event.getPosition() < endPosition && isJoinOf(event, userId)) {
-                return event;
+            boolean isCandidate = departure == null ? isJoinOf(event, userId) : isRemovalOf(event, userId);
+            if (isCandidate && event.getPosition() < version.length()) {
+                resumePosition = event.getPosition() + 1;
             }
         }
-        return null;
+        return resumePosition;
+    }
+
+    private static boolean isRemovalOf(StateEvent event, String userId) {
+        return event.getType().equals(EventTypes.MEMBER)
+                && event.getStateKey().equals(userId)
+                && !isJoinOf(event, userId);
     }
 
     private static boolean isJoinOf(StateEvent event, String userId) {

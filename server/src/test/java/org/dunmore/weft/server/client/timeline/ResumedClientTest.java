@@ -133,25 +133,30 @@ class ResumedClientTest extends TwoServerRoom {
     void forwardPagesServeEachLateEventOnceAndAfterItsAncestors() {
         List<JsonNode> events = new ArrayList<>();
         String token = "";
-        for (int round = 0; round < 30; round++) {
-            if (round < 6) {
-                healServers();
-                bob.sendTexts(room, "east" + round, 4);
-                west.wallMillis += 100;
-                alice.sendTexts(room, "west" + round, 4);
-            }
-            if (round == 6) {
-                healServers();
-            }
-            JsonNode page =
-                    alice.get(room, "/messages?dir=f&limit=7&from=" + token).assertOk();
-            page.get("chunk").forEach(events::add);
-            token = page.path("end").stringValue(token);
+        for (int pageCount : List.of(9, 1, 2, 9, 1, 30)) {
+            bob.sendTexts(room, "east", 4);
+            west.wallMillis += 100;
+            alice.sendTexts(room, "west", 4);
+            token = readForward(token, pageCount, events);
+            healServers();
         }
+        readForward(token, 30, events);
 
         assertThat(TestUser.listIds(events))
                 .containsExactlyInAnyOrderElementsOf(TestUser.listIds(alice.readHistory(room)));
         HistoryOrderTest.assertCausal(west.getRoom(room), TestUser.listIds(events));
+    }
+
+    /** Adds the events of the next pages to {@code events}, and returns the last token. */
+    private String readForward(String from, int pageCount, List<JsonNode> events) {
+        String token = from;
+        for (int index = 0; index < pageCount; index++) {
+            JsonNode page =
+                    alice.get(room, "/messages?dir=f&limit=3&from=" + token).assertOk();
+            page.get("chunk").forEach(events::add);
+            token = page.path("end").stringValue(token);
+        }
+        return token;
     }
 
     private void assertInvitesEndAfterAWipe(int inviteCount) {
