@@ -29,6 +29,12 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
     }
 
     @Override
+    public boolean isRevoked(String serverName) {
+        ServerCertificate certificate = peers.getDirectory().findCertificate(serverName);
+        return certificate != null && !peers.getDirectory().isCurrent(certificate);
+    }
+
+    @Override
     public void requestConnection(Peer peer, boolean urgent) {
         peers.getPlanner().requestConnection(peer, urgent ? DialPriority.REQUIRED : DialPriority.LAZY);
     }

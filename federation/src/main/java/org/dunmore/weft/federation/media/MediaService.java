@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,14 +10,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -52,7 +54,7 @@ public final class MediaService {
     private final Set<MediaId> deferredDeletions = new LinkedHashSet<>();
 
     private final Alarm deletionAlarm;
-    private BooleanSupplier mayLackCitations = () -> false;
+    private Predicate<MediaId> mayLackCitations = _ -> false;
 
     /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
     public MediaService(
@@ -77,10 +79,16 @@ public final class MediaService {
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
         node.rooms().setMediaUriListener(this::addCitations);
         node.rooms().addErasureListener(this::removeCitations);
-        node.store().scanPrefix(Table.MEDIA_DELETIONS.createKey(), (key, _) -> {
-            deleteAfterSync(MediaId.read(new ByteReader(key, 1, key.length)));
-            return true;
-        });
+        listPendingDeletions(node.store()).forEach(this::deleteAfterSync);
+    }
+
+    /** Returns the files whose last citation is erased, and that may still be on the disk. */
+    public static List<MediaId> listPendingDeletions(KeyValueStore store) {
+        List<MediaId> ids = new ArrayList<>();
+        store.scanPrefix(
+                Table.MEDIA_DELETIONS.createKey(),
+                (key, _) -> ids.add(MediaId.read(new ByteReader(key, 1, key.length))));
+        return ids;
     }
 
     /**
@@ -114,7 +122,7 @@ public final class MediaService {
     }
 
     /** Sets the condition under which no upload is deleted, because events that a data loss removed may yet return. */
-    public void setRecoveryCheck(BooleanSupplier check) {
+    public void setRecoveryCheck(Predicate<MediaId> check) {
         mayLackCitations = check;
     }
 
@@ -209,7 +217,7 @@ public final class MediaService {
 
     private void deleteAfterSync(MediaId id) {
         context.node().scheduler().runAfterSync(() -> {
-            if (!isCited(id) && context.files().findUploader(id) != null && mayLackCitations.getAsBoolean()) {
+            if (!isCited(id) && context.files().findUploader(id) != null && mayLackCitations.test(id)) {
                 deferredDeletions.add(id);
                 deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
                 return;
@@ -222,10 +230,9 @@ public final class MediaService {
     }
 
     private void retryDeletions() {
-        if (mayLackCitations.getAsBoolean()) {
+        deferredDeletions.stream().filter(mayLackCitations.negate()).toList().forEach(this::deleteAfterSync);
+        if (!deferredDeletions.isEmpty()) {
             deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
-        } else {
-            List.copyOf(deferredDeletions).forEach(this::deleteAfterSync);
         }
     }
 

@@ -73,6 +73,9 @@ public final class RoomRecovery implements RecoveryGate {
         /** Returns whether the directory has a descriptor of {@code peer} whose key is not revoked. */
         boolean hasCurrentKey(Peer peer);
 
+        /** Returns whether the directory knows {@code serverName}, and its latest key is revoked. */
+        boolean isRevoked(String serverName);
+
         /** Asks for a connection. The request lapses unless it is repeated every second. */
         void requestConnection(Peer peer, boolean urgent);
 
@@ -448,7 +451,8 @@ public final class RoomRecovery implements RecoveryGate {
 
     private void finishIfComplete() {
         if (recovering
-                && completeness.getUncomparedCount() + completeness.getIncompleteCount() == 0
+                && completeness.getIncompleteCount() == 0
+                && !awaitsRoomComparison()
                 && !awaitsPeerComparison()) {
             LOG.info(
                     "recovery finished: every shared room has been compared with another member. Servers that did not complete the comparison: {}",
@@ -461,12 +465,24 @@ public final class RoomRecovery implements RecoveryGate {
         }
     }
 
+    /** Returns whether an uncompared room has another member that may still answer. */
+    private boolean awaitsRoomComparison() {
+        return !uncomparedPeers.hasTimedOut()
+                && completeness
+                        .streamUncomparedMembers()
+                        .flatMap(Set::stream)
+                        .anyMatch(name -> !name.equals(context.getServerName()) && !network.isRevoked(name));
+    }
+
     private boolean awaitsPeerComparison() {
         return !uncomparedPeers.hasTimedOut() && hasUncomparedPeer();
     }
 
     private boolean hasUncomparedPeer() {
-        return (dependsOnSeeds && !hasBundleComparison && !hasAnyList())
+        return (dependsOnSeeds
+                        && !hasBundleComparison
+                        && !hasAnyList()
+                        && getUptimeMillis() < UncomparedPeers.TIMEOUT.toMillis())
                 || (uncomparedPeers.isActive()
                         && (scheduler.getNow() < directoryDeadlineMillis
                                 || uncomparedPeers.streamPeers().findAny().isPresent()));

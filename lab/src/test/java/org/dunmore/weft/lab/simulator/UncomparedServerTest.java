@@ -12,6 +12,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 1 has lost data, and another server that may hold it answers late or not at all. */
 class UncomparedServerTest {
@@ -59,6 +61,30 @@ class UncomparedServerTest {
 
         assertThat(getRecovery().getStatus().recovering()).isFalse();
         assertThat(getRecovery().mayLackEvents(leftRoomId)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roomWhoseOtherMembersAreGoneEndsItsRecoveryByRevocationOrTimeout(boolean isRevoked) {
+        server.setMetered(true);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        syncDisk(1);
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        fixture.splitNetwork(0);
+        fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
+        simulation.runFor(60_000);
+        assertThat(getRecovery().isRecovering(fixture.roomId())).isTrue();
+
+        if (isRevoked) {
+            Revocation revocation = Identities.AUTHORITY.revokeKey(
+                    simulation.getServer(0).getIdentity().certificate().key());
+            server.getProcess().runTask(() -> server.getNode().addRevocation(revocation));
+        } else {
+            skipTime(Duration.ofDays(7));
+        }
+        simulation.runFor(15_000);
+
+        assertThat(getRecovery().getStatus().recovering()).isFalse();
     }
 
     @Test

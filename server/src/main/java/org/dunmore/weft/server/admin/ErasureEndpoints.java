@@ -15,6 +15,8 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.RedactionScan;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.media.MediaService;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -80,7 +82,12 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
         return purgeAndList(MAX_PURGE_COUNT)
                 .thenApply(unconfirmed -> Response.fromJson(Map.of(
                         "unconfirmed",
-                        unconfirmed.stream().map(Target::describeTarget).toList())));
+                        unconfirmed.stream().map(Target::describeTarget).toList(),
+                        "deferred_files",
+                        MediaService.listPendingDeletions(context.server().store()).stream()
+                                .limit(MAX_LISTED_EVENTS)
+                                .map(MediaId::toString)
+                                .toList())));
     }
 
     /** The list precedes the purge, because the files keep a text that is erased while the purge runs. */

@@ -61,9 +61,13 @@ final class EraseCommand implements Runnable {
                         + code.stringValue() + "'");
             }
         }
-        JsonNode unconfirmed = admin.postWithoutTimeout("/purges").path("unconfirmed");
+        JsonNode result = admin.postWithoutTimeout("/purges");
         output.println("Purged all erased content from data_directory. Earlier backups still hold it.");
-        for (JsonNode event : unconfirmed) {
+        for (JsonNode file : result.path("deferred_files")) {
+            output.println("Still stored, because a message that this server has yet to recover may cite it: the file "
+                    + file.asString());
+        }
+        for (JsonNode event : result.path("unconfirmed")) {
             output.printf(
                     "Still stored, because the server of %s has not confirmed its redaction: '%s' '%s'%n",
                     event.path("sender").asString(),

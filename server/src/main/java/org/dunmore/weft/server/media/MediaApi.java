@@ -54,8 +54,8 @@ public final class MediaApi implements AutoCloseable {
         UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
         store = new MediaStore(directory, context.config().media(), ledger, fileWorker);
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
-        service.setRecoveryCheck(this::mayLackCitations);
         uploads = new Uploads(context, directory, ledger, uploadWorker);
+        service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations());
         thumbnails = new Thumbnails(store, thumbnailWorker);
         UploadExpiry expiry =
                 new UploadExpiry(context.eventLoop(), ledger, store, this::isCited, this::mayLackCitations);

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -15,6 +17,7 @@ import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.http.BodySink;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -24,6 +27,7 @@ import org.dunmore.weft.server.storage.DataDirectories;
 /** Streams uploads to the disk. One is confirmed when its file and its ledger entry are durable. */
 final class Uploads {
     private static final int MAX_CONCURRENT_UPLOADS_PER_USER = 16;
+    private static final int MAX_RECENT_UPLOADS = 4096;
     private static final long BUSY_RETRY_MILLIS = 1000;
 
     private final ServerContext context;
@@ -31,6 +35,7 @@ final class Uploads {
     private final UploadLedger ledger;
     private final MediaWorker worker;
     private final Map<String, Integer> uploadCountsByUser = new HashMap<>();
+    private final Set<MediaId> recentUploadIds = Collections.newSetFromMap(new LruMap<>(MAX_RECENT_UPLOADS));
     private long lastUploadNumber;
 
     Uploads(ServerContext context, MediaDirectory directory, UploadLedger ledger, MediaWorker worker) {
@@ -41,6 +46,11 @@ final class Uploads {
         if (Files.exists(directory.getIncoming())) {
             var _ = worker.submitAction(() -> DataDirectories.deleteDirectory(directory.getIncoming()));
         }
+    }
+
+    /** Returns true only if no event from before this start can cite the file. */
+    boolean isUploadedSinceStart(MediaId id) {
+        return recentUploadIds.contains(id);
     }
 
     /** Throws {@link MatrixException} if the head of {@code request} already exceeds a limit. */
@@ -102,6 +112,7 @@ final class Uploads {
             return worker.submitTask(this::completeFile)
                     .whenComplete((_, _) -> releaseResources())
                     .thenApply(id -> {
+                        recentUploadIds.add(id);
                         ledger.addEntry(new UploadLedger.Entry(
                                 id, userId, reservedBytes, context.time().getWallMillis(), 0));
                         return Response.fromJson(Map.of("content_uri", "mxc://" + context.serverName() + "/" + id));

@@ -1,17 +1,23 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.http.MatrixException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +35,8 @@ class CatchUpTest {
     private static final class StubRecovery extends FinishedRecovery {
         final Set<Integer> authoredPositions = new HashSet<>();
         boolean ready = true;
-        boolean lacksEvents;
+        volatile boolean lacksEvents;
+        boolean hasKnownLoss;
         StoredEvent recoveredEvent;
 
         @Override
@@ -40,6 +47,11 @@ class CatchUpTest {
         @Override
         public boolean mayLackEvents(RoomId roomId) {
             return lacksEvents;
+        }
+
+        @Override
+        public RecoveryStatus getStatus() {
+            return new RecoveryStatus(null, hasKnownLoss, 0, 0, List.of());
         }
 
         @Override
@@ -91,6 +103,37 @@ class CatchUpTest {
         recovery.ready = false;
 
         sendRequest(alice, method, path).assertError(503, CATCHING_UP);
+    }
+
+    @Test
+    void registrationWaitsForEveryServerAfterAKnownLoss() {
+        recovery.hasKnownLoss = true;
+        recovery.lacksEvents = true;
+
+        server.getAnonymousUser().post("/register", "{'username':'carol'}").assertError(503, CATCHING_UP);
+        server.getAnonymousUser().get("/register/available?username=carol").assertError(503, CATCHING_UP);
+        recovery.lacksEvents = false;
+        server.registerUser("carol");
+    }
+
+    @Test
+    @Timeout(60)
+    void profileChangeIsWrittenToAReturnedJoinOnlyOnceNoLeaveCanBeMissing() throws InterruptedException {
+        recovery.lacksEvents = true;
+        bob.put("/profile/" + bob.id + "/displayname", "{'displayname':'Robert'}")
+                .assertOk();
+        EventBody join = new EventBody(bob.id, EventTypes.MEMBER, bob.id, "{\"membership\":\"join\"}".getBytes(UTF_8));
+        ApiFixture.runOnLoop(() -> server.rooms.authorEvent(server.getRoom(roomId), join));
+        String path = "/rooms/" + roomId + "/state/m.room.member/" + bob.id;
+
+        // Three polls of ProfileRecovery.
+        Thread.sleep(1500);
+        assertThat(alice.get(path).assertOk().has("displayname")).isFalse();
+
+        recovery.lacksEvents = false;
+        while (!alice.get(path).assertOk().has("displayname")) {
+            Thread.sleep(50);
+        }
     }
 
     @Test

@@ -80,6 +80,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
         boolean held = roomId != null && context.rooms().findRoom(roomId) != null;
         return awaitCondition(
                         userId, () -> recovery.isReady(roomId), held ? HELD_ROOM_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS)
+                .thenCompose(_ -> awaitReservedNames(request))
                 .thenCompose(_ -> handler.handleRequest(request))
                 .exceptionallyCompose(failure -> {
                     BooleanSupplier isFinal = () -> !mayResultFromLoss(request, roomId, userId, failure);
@@ -90,12 +91,24 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                 });
     }
 
+    /** After a known loss, any uncompared server may hold a room that reserves the user ID of a lost account. */
+    private CompletableFuture<Void> awaitReservedNames(Request request) {
+        BooleanSupplier knowsAllNames =
+                () -> !recovery.mayLackEvents(null) || !recovery.getStatus().recovering();
+        return getSegment(request, ENDPOINT_INDEX).equals("register")
+                ? awaitCondition(ANONYMOUS_USER_ID, knowsAllNames, WAIT_TIMEOUT_MILLIS)
+                        .exceptionally(_ -> {
+                            throw createCatchingUpError("retry later, or ask the server's operator for an account");
+                        })
+                : CompletableFuture.completedFuture(null);
+    }
+
     private CompletableFuture<Void> awaitCondition(String userId, BooleanSupplier condition, long timeoutMillis) {
         if (condition.getAsBoolean()) {
             return CompletableFuture.completedFuture(null);
         }
         if (waitingCounts.getOrDefault(userId, 0) >= MAX_WAITING_REQUESTS_PER_USER) {
-            throw createCatchingUpError();
+            throw createCatchingUpError("retry later");
         }
         waitingCounts.merge(userId, 1, Integer::sum);
         return recovery.awaitCondition(condition, timeoutMillis)
@@ -103,7 +116,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                         ready -> {
                             waitingCounts.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1);
                             if (!ready) {
-                                throw createCatchingUpError();
+                                throw createCatchingUpError("retry later");
                             }
                         },
                         context.eventLoop());
@@ -182,11 +195,11 @@ public final class CatchUpInterceptor implements Router.Interceptor {
         return index < segments.length ? segments[index] : "";
     }
 
-    private static MatrixException createCatchingUpError() {
+    private static MatrixException createCatchingUpError(String advice) {
         return new MatrixException(
                 503,
                 "ORG.DUNMORE.WEFT_CATCHING_UP",
-                "the server is fetching rooms that its disk lacks from other servers; retry later",
+                "the server is fetching rooms that its disk lacks from other servers; " + advice,
                 RETRY_AFTER_MILLIS);
     }
 }

@@ -88,9 +88,12 @@ final class ProfileRecovery {
 
     private void pollMembers() {
         pollScheduled = false;
-        // A part of the history may end with a join that a later event has ended.
+        // A part of the history may end with a join whose leave any uncompared server holds. A new join would undo
+        // that.
         List<Member> dueMembers = returnedMembers.stream()
-                .filter(member -> recovery.isReady(member.roomId) && !recovery.isRecovering(member.roomId))
+                .filter(member -> recovery.isReady(member.roomId)
+                        && !recovery.isRecovering(member.roomId)
+                        && !recovery.mayLackEvents(member.roomId))
                 .limit(context.commitGate().isStorageAvailable() ? MAX_UPDATES_PER_POLL : 0)
                 .toList();
         dueMembers.forEach(this::updateMember);
