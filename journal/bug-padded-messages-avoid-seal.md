@@ -28,12 +28,12 @@ that an honest message is missing. The same holds for a server that imitates a s
 | Count a pack as a backlog only if its stream announces further events | Tried. It sealed the honest user of `backlogThatTakesOverAnHourVoidsNothing`: a server without a member announces no backlog, as at d310361 |
 | Events outside the past of the declared heads are new | Packs arrive oldest first, so this is known only when the head arrives, and the attacker declares a distant one. An honest server that lacks the change also writes beyond its heads |
 | Current timestamps are new | The attacker chooses them, and `backdate_after_ban` already backdates |
-| A provisional seal after an hour, lifted when the backlog ends | It voids honest messages for the rest of the backlog, and a lift does not reach `/sync` |
+| A provisional seal after an hour, lifted when the backlog ends | It voids honest messages for the rest of the backlog, which may be hours, and for good if no moderator remains |
 
 ## Tests
 
-`AutoSealTest` has each row, `BackdateAfterBanTest` now requires 85 s for withheld heads, and `EvasionEvidenceTest` has the million. `AutoSealTest.sealsAServerThatImitatesABacklogWithinAnHour` and
-`messagesThatALiftShowsReachSync` are expected to fail.
+`AutoSealTest` has each row, `BackdateAfterBanTest` now requires 85 s for withheld heads, and `EvasionEvidenceTest` has the million. `AutoSealTest.sealsAServerThatImitatesABacklogWithinAnHour` is
+expected to fail.
 
 ## Cost
 

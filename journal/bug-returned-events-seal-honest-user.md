@@ -12,6 +12,7 @@ Four contradictions counted as proof. An event after a settlement proves nothing
 - In a room of over 20 origins, 20 contradictions cause a provisional seal, so that an attacker is still stopped in about a minute. If it goes on to the full count, the seal is not lifted.
 - A second provisional seal was final, also for an honest server. It is now lifted too, after an hour without such events, which doubles for each further seal.
 - A lift failed for good once its moderator had left or was demoted. `ProvisionalSeals` now picks another local moderator, on any server, and looks again at each change of the state.
+- The messages that an automatic lift shows were only in `/messages`. `Retractions` now lists them, and `/sync` sends those that the client's cursor has passed. d310361 skips such entries.
 
 Making every seal provisional was rejected: an attacker would reveal its messages by pausing for 30 s.
 
@@ -24,4 +25,5 @@ Making every seal provisional was rejected: an attacker would reveal its message
 - In a room of over 20 origins, the decision not to lift is kept in memory. After a restart, the seal is lifted if its server has settled and stopped.
 - With over 20 successive returns on one connection, an honest user's last messages are void until 30 s after the last return.
 - Bundles are not counted as holders. More successive small bundles of lost events than the room has origins, at least four and under five minutes apart, still cause a final seal. This was not run.
+- After a lift, `/sync` can repeat a message: one that the client got before the seal arrived, or one of a set that is larger than a page.
 - A hostile server can reveal its void messages more than once, after hours of silence.

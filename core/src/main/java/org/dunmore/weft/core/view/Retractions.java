@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventTypes;
@@ -20,7 +21,8 @@ import org.dunmore.weft.core.store.Table;
 
 /**
  * This server's append-only list of events that it may have shown in full, and that a state change has since made void
- * or redacted. Clients that hold them need a synthetic redaction. The search runs in slices.
+ * or redacted. Clients that hold them need a synthetic redaction. It also lists the events that an automatic lift
+ * has made visible, which clients have skipped. The search runs in slices.
  */
 public final class Retractions {
     private static final int SWEEP_SLICE_COUNT = 4096;
@@ -33,7 +35,7 @@ public final class Retractions {
     private final Seals seals;
     private final Redactions redactions;
 
-    /** For the position of each seal in force, the range of the log that is still to be searched. */
+    /** For the position of each seal in force and each automatic lift, the range of the log that is still to be searched. */
     private final Map<Integer, Sweep> sweeps = new TreeMap<>();
 
     private boolean hasOpenSweeps = true;
@@ -44,7 +46,7 @@ public final class Retractions {
 
     private boolean reviewScheduled;
 
-    /** An entry of the list. The cause is a seal, a redaction, or the target itself if it is erased. */
+    /** An entry of the list. The cause is a seal, an automatic lift, a redaction, or the target itself if it is erased. */
     public record Retraction(int targetPosition, int causePosition) {}
 
     private record Sweep(int nextPosition, int endPosition) {}
@@ -80,6 +82,14 @@ public final class Retractions {
         ByteReader reader =
                 new ByteReader(requireNonNull(store.get(Table.RETRACTIONS.createKey(room.getNumber(), index))));
         return new Retraction(reader.readInt(), reader.readInt());
+    }
+
+    /** Returns whether the cause of {@code retraction} is an automatic lift, so that its target needs to be sent, not redacted. */
+    public boolean isLift(Retraction retraction) {
+        StoredEvent cause = room.getEvent(retraction.causePosition);
+        return retraction.causePosition != retraction.targetPosition
+                && cause.getType().equals(EventTypes.SEAL)
+                && !Contents.parseContent(cause.getBody()).path(Seals.SEALED).booleanValue(false);
     }
 
     /** Returns whether {@link #searchSlice} has work to do. */
@@ -127,10 +137,11 @@ public final class Retractions {
         reviewScheduled = true;
     }
 
-    /** Starts a sweep for each seal that came into force, and drops those of the seals that no longer are. */
+    /** Starts a sweep for each new seal in force or automatic lift, and drops those that have left the current state. */
     void updateSweeps() {
         Set<Integer> lapsedPositions = new TreeSet<>(sweeps.keySet());
-        for (StateEvent seal : seals.getSeals()) {
+        for (StateEvent seal : Stream.concat(seals.getSeals().stream(), seals.getLifts().stream())
+                .toList()) {
             if (!lapsedPositions.remove(seal.getPosition())) {
                 storeSweep(seal.getPosition(), new Sweep(0, room.getLength()));
                 hasOpenSweeps = true;
@@ -143,14 +154,23 @@ public final class Retractions {
     }
 
     private void continueSweep(int sealPosition, Sweep sweep) {
+        StateEvent lift = seals.getLifts().stream()
+                .filter(event -> event.getPosition() == sealPosition)
+                .findAny()
+                .orElse(null);
+        int voidingPosition = lift == null
+                ? sealPosition
+                : requireNonNull(lift.getReplacedEvent()).getPosition();
         int startPosition =
-                sweep.nextPosition > 0 ? sweep.nextPosition : ancestry.findFirstGapBound(room, sealPosition);
+                sweep.nextPosition > 0 ? sweep.nextPosition : ancestry.findFirstGapBound(room, voidingPosition);
         int endPosition = Math.min(sweep.endPosition, startPosition + SWEEP_SLICE_COUNT);
         for (int position = startPosition; position < endPosition; position++) {
             StoredEvent event = room.getEvent(position);
             if (event.isAccepted() && !event.isMerge() && !event.isState()) {
-                if (seals.isVoid(event, event.getSender(), seal -> seal.getPosition() == sealPosition)
-                        && !event.getType().equals(EventTypes.REDACTION)) {
+                boolean isAffected = lift == null
+                        ? seals.isVoid(event, event.getSender(), seal -> seal.getPosition() == sealPosition)
+                        : seals.wasVoidBeforeLift(event, lift);
+                if (isAffected && !event.getType().equals(EventTypes.REDACTION)) {
                     appendRetraction(position, sealPosition);
                 }
             }

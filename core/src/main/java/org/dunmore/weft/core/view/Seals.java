@@ -27,10 +27,14 @@ public final class Seals {
 
     private record Seal(StateEvent event, @Nullable StateEvent ignoredEvent) {}
 
+    /** An automatic lift, and the seal that it replaced. */
+    private record Lift(StateEvent event, Seal seal) {}
+
     private final Room room;
     private final Ancestry ancestry;
     private final RightRevocations revocations;
     private final Map<String, Seal> sealsByStateKey = new TreeMap<>();
+    private final Map<String, Lift> liftsByStateKey = new TreeMap<>();
 
     Seals(Room room, Ancestry ancestry, RightRevocations revocations) {
         this.room = room;
@@ -51,6 +55,30 @@ public final class Seals {
         } else {
             sealsByStateKey.remove(stateKey);
         }
+        liftsByStateKey.remove(stateKey);
+        StateEvent replaced = seal == null ? null : seal.getReplacedEvent();
+        if (seal != null
+                && replaced != null
+                && !isInForce(room, seal)
+                && AutomaticSeals.isAutomatic(room, seal)
+                && isInForce(room, replaced)) {
+            liftsByStateKey.put(stateKey, new Lift(seal, new Seal(replaced, findIgnoredEvent(room, replaced))));
+        }
+    }
+
+    /** Returns the automatic lifts in the current state. */
+    Collection<StateEvent> getLifts() {
+        return liftsByStateKey.values().stream().map(Lift::event).toList();
+    }
+
+    /** Returns whether the seal that {@code lift}, one of {@link #getLifts}, replaced made {@code event} void. */
+    boolean wasVoidBeforeLift(StoredEvent event, StateEvent lift) {
+        return listSealKeys(event.getSender()).contains(lift.getStateKey())
+                && voidsEvent(requireNonNull(liftsByStateKey.get(lift.getStateKey())).seal, event);
+    }
+
+    private boolean voidsEvent(Seal seal, StoredEvent event) {
+        return !isSpared(event, seal.ignoredEvent) && !ancestry.isInPast(room, event, seal.event.getPosition());
     }
 
     Collection<StateEvent> getSeals() {
@@ -65,10 +93,7 @@ public final class Seals {
     boolean isVoid(StoredEvent event, String sender, Predicate<StateEvent> sealFilter) {
         for (String stateKey : listSealKeys(sender)) {
             Seal seal = sealsByStateKey.get(stateKey);
-            if (seal != null
-                    && sealFilter.test(seal.event)
-                    && !isSpared(event, seal.ignoredEvent)
-                    && !ancestry.isInPast(room, event, seal.event.getPosition())) {
+            if (seal != null && sealFilter.test(seal.event) && voidsEvent(seal, event)) {
                 return true;
             }
         }

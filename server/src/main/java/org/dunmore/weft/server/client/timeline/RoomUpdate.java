@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.event.EventTypes;
@@ -37,8 +38,10 @@ final class RoomUpdate {
     /** The rest of a page's timeline, in log order. */
     private final List<WholeChunk> chunks = new ArrayList<>();
 
-    /** Events that follow the timeline's range of the log: synthetic redactions, and the user's removal. */
+    /** Events that follow the timeline's range of the log: synthetic redactions, events that a lift made visible, and the user's removal. */
     private final List<RenderedEvent> trailingEvents = new ArrayList<>();
+
+    private final Set<String> liftedSenders = new HashSet<>();
 
     /** The state events in the page's range. */
     private final List<StateRow> stateRows = new ArrayList<>();
@@ -351,21 +354,44 @@ final class RoomUpdate {
 
     private Set<String> collectSenders() {
         Set<String> senders = RenderedEvent.collectSenders(timeline);
+        senders.addAll(liftedSenders);
         chunks.forEach(chunk -> senders.addAll(chunk.getSenders()));
         return senders;
     }
 
-    /** Adds synthetic redactions for the retractions that follow {@code since}, and returns the next index. */
+    /** Adds synthetic redactions or lifted events for the retractions that follow {@code since}, and returns the next index. */
     private int readRetractions(RoomCursor since, int maxBytes) {
         Retractions retractions = reader.services().registry().searchRetractions(syncRoom);
-        int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + 1 + maxBytes / RETRACTION_BYTES);
-        for (int index = since.retractionIndex(); index < endIndex; index++) {
+        int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + MAX_PAGE_LENGTH);
+        int index = since.retractionIndex();
+        for (int usedBytes = 0; index < endIndex && usedBytes <= maxBytes; index++) {
             Retractions.Retraction retraction = retractions.getRetraction(index);
-            if (retraction.targetPosition() < getHeldEndPosition(since)) {
-                addRetraction(retraction);
+            if (!retractions.isLift(retraction)) {
+                usedBytes += RETRACTION_BYTES;
+                if (retraction.targetPosition() < getHeldEndPosition(since)) {
+                    addRetraction(retraction);
+                }
+            } else if (retraction.targetPosition() < since.position()) {
+                usedBytes += addLiftedEvent(retraction.targetPosition());
             }
         }
-        return endIndex;
+        return index;
+    }
+
+    /** Adds an event that the cursor passed while it was void, and returns the number of bytes that were read. */
+    private int addLiftedEvent(int position) {
+        RenderedEvent event = reader.access().canSee(position)
+                ? reader.readEvent(reader.services().pageCache(), position)
+                : null;
+        if (event != null) {
+            unreadChanged = true;
+            if (options.showsInTimeline(room.getId(), event)) {
+                trailingEvents.add(event);
+                liftedSenders.add(room.getEvent(position).getSender());
+                byteCount += event.json().length;
+            }
+        }
+        return reader.countReadBytes(position, event);
     }
 
     private void addRetraction(Retractions.Retraction retraction) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** East never fetches West's events, as a server that ignores them. Each test answers the probes itself. */
 class AutoSealTest extends TwoServerRoom {
@@ -371,17 +372,33 @@ class AutoSealTest extends TwoServerRoom {
                 .isLessThanOrEqualTo(3615);
     }
 
-    @Test
-    @ExpectedToFail("a lift adds no events to a timeline of /sync")
-    void messagesThatALiftShowsReachSync() {
+    /** The reader's last sync precedes the void messages, or follows some or all of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3})
+    void messagesThatALiftShowsReachSyncOnce(int skippedCount) {
         creator.setMembership(room, bob, "ban");
-        sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT);
-        sendFromBob("delayed");
+        measureSecondsUntilSeal("shown", 10, () -> {});
+        List<String> texts = List.of("first", "second", "third");
+        texts.subList(0, skippedCount).forEach(this::sendFromBob);
         String token = alice.get("/sync").body().path("next_batch").stringValue();
+        texts.subList(skippedCount, texts.size()).forEach(this::sendFromBob);
         settleOffer();
         west.advanceSeconds(31);
+        List<String> syncedTexts = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            JsonNode response = alice.get("/sync?since=" + token).body();
+            token = response.path("next_batch").stringValue();
+            response.path("rooms")
+                    .path("join")
+                    .path(room.toString())
+                    .path("timeline")
+                    .path("events")
+                    .forEach(event ->
+                            syncedTexts.add(event.path("content").path("body").stringValue("")));
+            west.restartServer(west.copyStore());
+        }
 
-        assertThat(alice.get("/sync?since=" + token).body().toString()).contains("delayed");
+        assertThat(syncedTexts).filteredOn(text -> !text.isEmpty()).containsExactlyInAnyOrderElementsOf(texts);
     }
 
     /** The successor is on the sealing server or on a third one, and may rejoin only after the quiet period. */
