@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
@@ -20,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 and P7: throttles, cuts, slow links and restores do not make an honest peer count as hostile. Times are simulated. */
 class SlowPeerTest {
-    private static final int ROOM_COUNT = 1500;
+    private static final int ROOM_COUNT = 3000;
 
     @Test
     void manyRoomsConvergeAfterAFlappingLink() {
@@ -37,7 +38,7 @@ class SlowPeerTest {
         simulation.runFor(60_000);
         forbidSuspensions(simulation);
 
-        for (int round = 0; round < 7; round++) {
+        for (int round = 0; round < 5; round++) {
             simulation.getNetwork().isolateServer(simulation.getServer(0));
             awaitAll(simulation, roomIds.stream().map(simulation.getUser(round % 2)::sendMessage));
             simulation.runFor(4000);
@@ -140,7 +141,17 @@ class SlowPeerTest {
         fixture.setMembership(0, 1, "leave");
         simulation.runFor(10_000);
 
-        simulation.getNetwork().addOneWayLink(simulation.selectServers(1), simulation.selectServers(0), 32_000, 1, 0);
+        // The link slows down after the handshake, so both ends keep taking it for a LAN.
+        AtomicBoolean slowed = new AtomicBoolean();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.PackChunk chunk
+                    && chunk.packLength() > Message.PackChunk.MAX_BYTES
+                    && !slowed.getAndSet(true)) {
+                simulation
+                        .getNetwork()
+                        .addOneWayLink(simulation.selectServers(1), simulation.selectServers(0), 32_000, 1, 0);
+            }
+        });
         simulation.getNetwork().healNetwork();
 
         fixture.awaitEvent(0, lastId);
