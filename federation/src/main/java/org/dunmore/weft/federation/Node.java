@@ -33,6 +33,7 @@ import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.InviteInbox;
+import org.dunmore.weft.federation.gateway.InviteRenewal;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
 import org.dunmore.weft.federation.gateway.JoinPrefetcher;
 import org.dunmore.weft.federation.gateway.MemberEventDelivery;
@@ -138,7 +139,7 @@ public final class Node implements Protocol, RoomGateway {
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
         inviteInbox = new InviteInbox(context);
-        memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox);
+        memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox, new InviteRenewal(context, this));
         offers = new Offers(context);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
@@ -320,7 +321,7 @@ public final class Node implements Protocol, RoomGateway {
         return joinFetcher.prepareJoin(
                 roomId,
                 userId,
-                Stream.concat(inviteInbox.findInvitingServer(userId, roomId).stream(), candidateServers.stream())
+                Stream.concat(inviteInbox.listInvitingServers(userId, roomId).stream(), candidateServers.stream())
                         .toList());
     }
 

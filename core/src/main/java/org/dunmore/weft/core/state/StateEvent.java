@@ -128,6 +128,12 @@ public final class StateEvent {
         return findInLineage(event.lineageLength).equals(event);
     }
 
+    /** Returns whether the event at {@code otherPosition} is in the lineage, and is not this event. */
+    public boolean hasReplaced(int otherPosition) {
+        StateEvent event = skipInLineage(candidate -> candidate.position > otherPosition);
+        return position != otherPosition && event != null && event.position == otherPosition;
+    }
+
     /** Returns the newest event of the lineage that fails {@code condition}, which must hold for a prefix of it, or null. */
     public @Nullable StateEvent skipInLineage(Predicate<StateEvent> condition) {
         return condition.test(this) ? findOldestInLineage(condition).replaced : this;

@@ -1,8 +1,10 @@
 package org.dunmore.weft.federation.gateway;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,13 +33,18 @@ import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The invites that other servers have delivered for local users. */
+/**
+ * The invites that other servers have delivered for local users. For a user and room it keeps the latest invite of each
+ * server, and lists the latest of those, because that one may be withdrawn while an earlier one stays valid.
+ */
 public final class InviteInbox {
     /** Further invites from that server wait in its outbox. */
     private static final int MAX_BYTES_PER_PEER = 1 << 20;
 
     /** Invites of users without an account are dropped beyond this, so that they cannot use up the whole limit. */
     private static final int MAX_UNKNOWN_USER_BYTES_PER_PEER = MAX_BYTES_PER_PEER / 2;
+
+    private record StoredInvite(ByteBuffer key, Invite invite, int byteCount) {}
 
     private final NodeContext context;
     private final WithdrawnInvites withdrawnInvites;
@@ -87,19 +94,26 @@ public final class InviteInbox {
         if (invites.isEmpty()) {
             invitedUserIds.remove(userId);
         }
-        return invites.stream()
-                .filter(invite -> !isFollowed(invite.roomId()))
-                .map(invite -> new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState()))
+        Map<RoomId, RoomGateway.RemoteInvite> latestInvites = new LinkedHashMap<>();
+        invites.stream()
+                .filter(invite -> !isFollowed(invite.roomId()) && !isDecidedByRoom(invite))
+                .forEach(invite -> latestInvites.put(
+                        invite.roomId(),
+                        new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState())));
+        return List.copyOf(latestInvites.values());
+    }
+
+    /** Returns the names of the servers that invited {@code userId}, the latest first. */
+    public List<String> listInvitingServers(String userId, RoomId roomId) {
+        return listStoredInvites(userId, roomId).reversed().stream()
+                .map(stored -> getInvitingServer(stored.invite))
                 .toList();
     }
 
-    /** Returns the name of the server that invited {@code userId}, if one did. */
-    public Optional<String> findInvitingServer(String userId, RoomId roomId) {
-        return findStoredInvite(userId, roomId).map(InviteInbox::getInvitingServer);
-    }
-
     public void deleteInvite(String userId, RoomId roomId) {
-        if (invitedUserIds.contains(userId) && removeStoredInvite(userId, roomId)) {
+        List<StoredInvite> invites = invitedUserIds.contains(userId) ? listStoredInvites(userId, roomId) : List.of();
+        invites.forEach(this::removeStoredInvite);
+        if (!invites.isEmpty()) {
             listeners.forEach(listener -> listener.accept(userId));
         }
     }
@@ -125,8 +139,10 @@ public final class InviteInbox {
         }
         String userId = getInvitee(invite);
         InviteStatus status;
-        if (isStored(invite)) {
-            deleteInvite(userId, invite.roomId());
+        Optional<StoredInvite> stored = findStoredCopy(invite);
+        if (stored.isPresent()) {
+            removeStoredInvite(stored.get());
+            listeners.forEach(listener -> listener.accept(userId));
             status = addInvite(invite);
         } else if (hasAccount.test(userId)) {
             status = InviteStatus.STORED;
@@ -143,9 +159,8 @@ public final class InviteInbox {
     /** Redacts what {@code version} lacks of the stored invite. Any server may do that, as it may withdraw the invite. */
     public InviteStatus applyRedaction(Invite version) {
         findStoredCopy(version).ifPresent(stored -> {
-            String userId = getInvitee(stored);
-            removeStoredInvite(userId, stored.roomId());
-            storeInvite(StrippedState.redactDifferences(stored, version));
+            removeStoredInvite(stored);
+            storeInvite(stored.key.array(), StrippedState.redactDifferences(stored.invite, version));
         });
         return InviteStatus.STORED;
     }
@@ -153,7 +168,7 @@ public final class InviteInbox {
     /** Returns {@code invite} without the text that its stored copy lacks, for a message that may be older than that copy. */
     public Invite restrictToStoredCopy(Invite invite) {
         return findStoredCopy(invite)
-                .map(stored -> StrippedState.redactDifferences(invite, stored))
+                .map(stored -> StrippedState.redactDifferences(invite, stored.invite))
                 .orElse(invite);
     }
 
@@ -190,16 +205,19 @@ public final class InviteInbox {
         if (byteCount >= MAX_BYTES_PER_PEER) {
             return InviteStatus.INBOX_FULL;
         }
-        removeStoredInvite(userId, invite.roomId());
-        storeInvite(invite);
+        List<StoredInvite> earlierInvites = listStoredInvites(userId, invite.roomId());
+        earlierInvites.stream()
+                .filter(stored -> getInvitingServer(stored.invite).equals(peerName))
+                .forEach(this::removeStoredInvite);
+        storeInvite(createNextKey(userId, invite.roomId(), earlierInvites), invite);
         return success;
     }
 
-    private void storeInvite(Invite invite) {
+    private void storeInvite(byte[] key, Invite invite) {
         String userId = getInvitee(invite);
         byte[] value = MessageCodec.encode(invite);
         bytesByPeer.merge(getInvitingServer(invite), value.length, Integer::sum);
-        context.store().put(createKey(userId, invite.roomId()), value);
+        context.store().put(key, value);
         invitedUserIds.add(userId);
         listeners.forEach(listener -> listener.accept(userId));
     }
@@ -208,9 +226,7 @@ public final class InviteInbox {
     private InviteStatus withdrawInvite(String peerName, Invite withdrawal) {
         String userId = getInvitee(withdrawal);
         withdrawnInvites.addWithdrawal(peerName, withdrawal.roomId(), withdrawal.eventId());
-        if (isStored(withdrawal)) {
-            removeStoredInvite(userId, withdrawal.roomId());
-        }
+        findStoredCopy(withdrawal).ifPresent(this::removeStoredInvite);
         listeners.forEach(listener -> listener.accept(userId));
         return InviteStatus.WITHDRAWN;
     }
@@ -220,42 +236,46 @@ public final class InviteInbox {
         context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
     }
 
-    private Optional<Invite> findStoredInvite(String userId, RoomId roomId) {
-        return Optional.ofNullable(context.store().get(createKey(userId, roomId)))
-                .map(InviteInbox::decodeInvite);
+    /** Returns the invites in the order of their arrival. */
+    private List<StoredInvite> listStoredInvites(String userId, RoomId roomId) {
+        List<StoredInvite> invites = new ArrayList<>();
+        context.store()
+                .scanPrefix(
+                        createPrefix(userId, roomId),
+                        (key, value) ->
+                                invites.add(new StoredInvite(ByteBuffer.wrap(key), decodeInvite(value), value.length)));
+        return invites;
     }
 
-    private boolean isStored(Invite invite) {
-        return findStoredCopy(invite).isPresent();
-    }
-
-    private Optional<Invite> findStoredCopy(Invite invite) {
+    private Optional<StoredInvite> findStoredCopy(Invite invite) {
         return invite.strippedState().isEmpty()
                 ? Optional.empty()
-                : findStoredInvite(getInvitee(invite), invite.roomId())
-                        .filter(stored -> stored.eventId().equals(invite.eventId()));
+                : listStoredInvites(getInvitee(invite), invite.roomId()).stream()
+                        .filter(stored -> stored.invite.eventId().equals(invite.eventId()))
+                        .findFirst();
     }
 
     /** Returns whether this server's copy of the room holds {@code invite}, and is current or has replaced the invite. */
     private boolean isDecidedByRoom(Invite invite) {
         Room room = context.rooms().findRoom(invite.roomId());
-        return room != null
-                && room.findPosition(invite.eventId()) >= 0
-                && (isFollowed(invite.roomId())
-                        || room.getCurrentState().getMembership(getInvitee(invite)) != Membership.INVITE);
+        int position = room == null ? -1 : room.findPosition(invite.eventId());
+        if (room == null || position < 0) {
+            return false;
+        }
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, getInvitee(invite));
+        return isFollowed(invite.roomId())
+                || member == null
+                || member.getMembership() != Membership.INVITE
+                || member.hasReplaced(position);
     }
 
     private static String getInvitee(Invite invite) {
         return Objects.requireNonNullElse(invite.strippedState().getLast().stateKey(), "");
     }
 
-    private boolean removeStoredInvite(String userId, RoomId roomId) {
-        byte[] value = context.store().get(createKey(userId, roomId));
-        if (value != null) {
-            bytesByPeer.merge(getInvitingServer(decodeInvite(value)), -value.length, Integer::sum);
-            context.store().delete(createKey(userId, roomId));
-        }
-        return value != null;
+    private void removeStoredInvite(StoredInvite stored) {
+        bytesByPeer.merge(getInvitingServer(stored.invite), -stored.byteCount, Integer::sum);
+        context.store().delete(stored.key.array());
     }
 
     /** While this server follows the room, the room's own state says who is invited. */
@@ -272,7 +292,17 @@ public final class InviteInbox {
         return (Invite) MessageCodec.decode(value);
     }
 
-    private static byte[] createKey(String userId, RoomId roomId) {
+    /** A key ends with a sequence number, except one that data format 5 or earlier stored. */
+    private static byte[] createNextKey(String userId, RoomId roomId, List<StoredInvite> earlierInvites) {
+        byte[] prefix = createPrefix(userId, roomId);
+        long lastNumber =
+                earlierInvites.isEmpty() || earlierInvites.getLast().key.limit() == prefix.length
+                        ? 0
+                        : earlierInvites.getLast().key.getLong(prefix.length);
+        return new ByteWriter().writeBytes(prefix).writeLong(lastNumber + 1).toByteArray();
+    }
+
+    private static byte[] createPrefix(String userId, RoomId roomId) {
         ByteWriter key = Table.INBOUND_INVITES.startKey().writeString(userId);
         roomId.write(key);
         return key.toByteArray();

@@ -57,6 +57,11 @@ public final class MemberEventDelivery {
     private static final long ACCOUNT_RECHECK_INTERVAL_MILLIS = 10_000;
     private static final int MAX_ACCOUNT_RECHECK_COUNT = 4;
 
+    /** The flags in the second byte of a stored entry. */
+    private static final int NEEDS_UPDATE = 1;
+
+    private static final int MAY_BE_WITHDRAWN = 2;
+
     /** What is known of an invite at its recipient. The ordinals are stored; an empty value is {@link #PENDING}. */
     private enum Progress {
         DELIVERED,
@@ -64,18 +69,22 @@ public final class MemberEventDelivery {
         UNKNOWN_USER,
         DROPPED,
         /** The recipient's copy has content that has since been erased. */
-        OUTDATED
+        OUTDATED,
+        /** The recipient has confirmed the withdrawal. The entry remains while state resolution can restore the invite. */
+        WITHDRAWN
     }
 
     private final NodeContext context;
     private final Directory directory;
     private final Outbox outbox;
+    private final InviteRenewal renewal;
     private final Map<RoomId, RoomEntries> entriesByRoom = new HashMap<>();
 
     /** The servers whose last answer to an invite was {@link InviteStatus#INBOX_FULL}. */
     private final Set<String> fullServerNames = new HashSet<>();
 
-    public MemberEventDelivery(NodeContext context, Directory directory, Outbox outbox) {
+    public MemberEventDelivery(NodeContext context, Directory directory, Outbox outbox, InviteRenewal renewal) {
+        this.renewal = renewal;
         this.context = context;
         this.directory = directory;
         this.outbox = outbox;
@@ -89,7 +98,9 @@ public final class MemberEventDelivery {
             Room room = requireNonNull(context.rooms().findRoom(key.getFirst()));
             Entry entry = getEntries(room).addEntry(key.getLast());
             entry.progress = value.length == 0 ? Progress.PENDING : Progress.values()[value[0]];
-            entry.needsUpdate = value.length > 1;
+            int flags = value.length > 1 ? value[1] : 0;
+            entry.needsUpdate = (flags & NEEDS_UPDATE) != 0;
+            entry.mayBeWithdrawn = (flags & MAY_BE_WITHDRAWN) != 0;
         });
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
         context.rooms().addAppendListener(this::handleAppended);
@@ -116,7 +127,9 @@ public final class MemberEventDelivery {
             return;
         }
         for (Entry entry : entries.entriesByPosition.values()) {
-            if (entry.invite && StrippedState.mayInclude(formerBody, entry.senderId, entry.userId)) {
+            if (entry.invite
+                    && entry.progress != Progress.WITHDRAWN
+                    && StrippedState.mayInclude(formerBody, entry.senderId, entry.userId)) {
                 entry.needsUpdate = entry.isOwn() && entry.progress == Progress.PENDING;
                 entry.storeProgress(entry.needsUpdate ? Progress.PENDING : Progress.OUTDATED);
                 entry.cancelDelivery();
@@ -195,22 +208,36 @@ public final class MemberEventDelivery {
     }
 
     private void handleMemberEvent(Room room, StoredEvent event) {
-        if (!room.getOrigin(event).getCertificate().name().equals(context.getServerName())) {
-            return;
-        }
         String userId = event.getBody().stateKey();
         if (userId == null || Identifiers.isUserOfServer(userId, context.getServerName())) {
             return;
         }
-        getEntries(room).storeEntry(event.getPosition());
-        if (!isInvite(event)) {
+        if (room.getOrigin(event).getCertificate().name().equals(context.getServerName())) {
+            getEntries(room).storeEntry(event.getPosition());
             // The server that wrote an invite may have left the room, and then never learns of this event.
-            for (StateEvent replaced = room.getState(event.getFrontierBefore()).get(EventTypes.MEMBER, userId);
-                    replaced != null && replaced.getMembership() == Membership.INVITE;
-                    replaced = replaced.getReplacedEvent()) {
-                getEntries(room).storeEntry(replaced.getPosition());
-            }
+            streamEndedInvites(room, event, userId)
+                    .forEach(invite -> getEntries(room).storeEntry(invite.getPosition()));
         }
+        RoomEntries entries = entriesByRoom.get(room.getId());
+        if (entries != null && entries.entriesByUser.containsKey(userId) && !userId.equals(event.getSender())) {
+            // The origin of a kick or ban withdraws these, even if that event never enters the state here.
+            streamEndedInvites(room, event, userId)
+                    .map(invite -> entries.entriesByPosition.get(invite.getPosition()))
+                    .filter(Objects::nonNull)
+                    .forEach(entry -> {
+                        entry.recordWithdrawal();
+                        entries.scheduleExamination(entry);
+                    });
+        }
+    }
+
+    private static Stream<StateEvent> streamEndedInvites(Room room, StoredEvent event, String userId) {
+        return isInvite(event)
+                ? Stream.empty()
+                : Stream.iterate(
+                        room.getState(event.getFrontierBefore()).get(EventTypes.MEMBER, userId),
+                        replaced -> replaced != null && replaced.getMembership() == Membership.INVITE,
+                        StateEvent::getReplacedEvent);
     }
 
     private RoomEntries getEntries(Room room) {
@@ -230,6 +257,7 @@ public final class MemberEventDelivery {
         final SequencedMap<Integer, Entry> entriesByPosition = new LinkedHashMap<>();
         final Map<String, List<Entry>> entriesByUser = new HashMap<>();
         final Set<Entry> removals = new LinkedHashSet<>();
+        final Set<Entry> renewingEntries = new HashSet<>();
         final SequencedSet<Entry> unexaminedEntries = new LinkedHashSet<>();
 
         /** The invites of users without an account, the least recently checked first. */
@@ -332,14 +360,20 @@ public final class MemberEventDelivery {
             Priority priority = room.getServers().isJoined(entry.serverName) ? Priority.NORMAL : Priority.URGENT;
             entry.current = member != null && member.getPosition() == entry.position && entry.isOwn();
             unknownUserEntries.remove(entry);
-            if (membership != Membership.INVITE) {
-                if (membership == Membership.JOIN) {
+            boolean isReplaced = member != null && member.hasReplaced(entry.position);
+            if (entry.current && entry.mayBeWithdrawn) {
+                renewInvite(entry, requireNonNull(member));
+            } else if (membership == Membership.JOIN && isReplaced) {
+                removeEntry(entry);
+            } else if (entry.progress == Progress.WITHDRAWN) {
+                entry.cancelDelivery();
+                if (!entry.isOwn() || (isReplaced && !isRemoval(requireNonNull(member)))) {
                     removeEntry(entry);
-                } else {
-                    // A server that the directory lacks may have the invite too: from a bundle, or from before a
-                    // restore.
-                    entry.startDelivery(Action.WITHDRAW, priority);
                 }
+            } else if (membership != Membership.INVITE) {
+                // A server that the directory lacks may have the invite too: from a bundle, or from before a restore.
+                entry.recordWithdrawal();
+                entry.startDelivery(Action.WITHDRAW, priority);
             } else if (entry.progress == Progress.OUTDATED) {
                 entry.startDelivery(Action.UPDATE, Priority.NORMAL);
             } else if (entry.current && entry.progress == Progress.PENDING) {
@@ -351,6 +385,24 @@ public final class MemberEventDelivery {
                     unknownUserEntries.add(entry);
                 }
             }
+        }
+
+        private void renewInvite(Entry entry, StateEvent invite) {
+            entry.cancelDelivery();
+            if (renewingEntries.add(entry)) {
+                renewal.renewInvite(room, invite, () -> {
+                    renewingEntries.remove(entry);
+                    if (invite.equals(room.getCurrentState().get(EventTypes.MEMBER, entry.userId))
+                            && entriesByPosition.containsKey(entry.position)) {
+                        entry.storeProgress(Progress.DROPPED);
+                    }
+                });
+            }
+        }
+
+        private static boolean isRemoval(StateEvent member) {
+            return member.getMembership() != Membership.INVITE
+                    && !member.getSender().equals(member.getStateKey());
         }
     }
 
@@ -376,8 +428,11 @@ public final class MemberEventDelivery {
         /** Whether this is an invite by a local user that was in the room's state at the last examination. */
         boolean current;
 
-        /** Whether a copy with since erased content may have left while the invite was pending. A second stored byte says so. */
+        /** Whether a copy with since erased content may have left while the invite was pending. */
         boolean needsUpdate;
+
+        /** Whether this or another server may have sent a withdrawal, after which the recipient drops the invite. */
+        boolean mayBeWithdrawn;
 
         private @Nullable Action action;
         private @Nullable Delivery delivery;
@@ -402,7 +457,15 @@ public final class MemberEventDelivery {
             progress = value;
             needsUpdate &= value == Progress.PENDING;
             byte ordinal = (byte) value.ordinal();
-            context.store().put(getKey(), needsUpdate ? new byte[] {ordinal, 1} : new byte[] {ordinal});
+            byte flags = (byte) ((needsUpdate ? NEEDS_UPDATE : 0) | (mayBeWithdrawn ? MAY_BE_WITHDRAWN : 0));
+            context.store().put(getKey(), flags == 0 ? new byte[] {ordinal} : new byte[] {ordinal, flags});
+        }
+
+        void recordWithdrawal() {
+            if (!mayBeWithdrawn) {
+                mayBeWithdrawn = true;
+                storeProgress(progress);
+            }
         }
 
         boolean isOwn() {
@@ -438,7 +501,7 @@ public final class MemberEventDelivery {
                     || owner.room.getServers().isJoined(serverName)) {
                 return null;
             }
-            if (progress == Progress.DROPPED) {
+            if (progress == Progress.DROPPED || progress == Progress.WITHDRAWN) {
                 return UndeliveredInvite.Cause.DROPPED;
             }
             Peer peer = directory.findPeer(serverName);
@@ -503,7 +566,10 @@ public final class MemberEventDelivery {
             }
             switch (receipt.status()) {
                 case INBOX_FULL -> fullServerNames.add(serverName);
-                case WITHDRAWN -> entry.owner.removeEntry(entry);
+                case WITHDRAWN -> {
+                    entry.storeProgress(Progress.WITHDRAWN);
+                    entry.owner.scheduleExamination(entry);
+                }
                 case STORED -> recordProgress(Progress.DELIVERED);
                 case UNKNOWN_USER -> recordProgress(Progress.UNKNOWN_USER);
                 case DROPPED -> recordProgress(Progress.DROPPED);
