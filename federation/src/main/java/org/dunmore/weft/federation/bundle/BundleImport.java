@@ -201,7 +201,10 @@ public final class BundleImport {
         }
     }
 
-    /** A member that does not list a shared room has lost it, so the return bundle must hold all of it. */
+    /**
+     * A writer that does not list a room has lost it if it is a member, or has listed it before. The return bundle must
+     * then hold all of it. Any other writer may hold a room that it regards this server as having no right to.
+     */
     private void applyRoomList(String writer, List<RoomId> roomIds) {
         if (roomCount > 0) {
             throw new MalformedDataException("the bundle has a second room list");
@@ -210,8 +213,8 @@ public final class BundleImport {
         unreadRoomIds.addAll(roomIds);
         roomCount = unreadRoomIds.size();
         for (RoomReplica replica : bundles.replicator.getReplicas()) {
-            if (replica.isMember(writer)
-                    && !unreadRoomIds.contains(replica.getRoom().getId())) {
+            if (!unreadRoomIds.contains(replica.getRoom().getId())
+                    && (replica.isMember(writer) || bundles.holdings.hasReportedHeads(replica.getRoom(), writer))) {
                 bundles.holdings.storeHeads(replica.getRoom(), writer, List.of());
             }
         }

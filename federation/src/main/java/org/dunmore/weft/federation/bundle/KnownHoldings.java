@@ -57,6 +57,11 @@ final class KnownHoldings {
         return found[0];
     }
 
+    /** Returns whether the last bundle of {@code serverName} that covered {@code room} had heads for it. */
+    boolean hasReportedHeads(Room room, String serverName) {
+        return !decodeHeads(readValue(room, serverName)).isEmpty();
+    }
+
     /** Returns whether every power event of {@code room} is in the past of the stored heads of {@code serverName}. */
     boolean holdsPowerEvents(Room room, String serverName) {
         StateGraph graph = room.getStateGraph();

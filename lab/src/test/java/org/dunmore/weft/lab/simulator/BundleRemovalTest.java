@@ -42,6 +42,17 @@ class BundleRemovalTest {
                 .isEmpty();
     }
 
+    @Test
+    void wipedServerGetsTheRoomOfAPendingInviteAgain() {
+        carryBundle(fixture, 1, 0, false);
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+
+        carryBundle(fixture, 1, 0, false);
+        carryBundle(fixture, 0, 1, false);
+
+        assertThat(fixture.listEventIds(1)).isEqualTo(fixture.listEventIds(0));
+    }
+
     private static Fixture createFixture() {
         Simulation simulation = new Simulation(1, 2);
         simulation.getNetwork().isolateServer(simulation.getServer(1));
