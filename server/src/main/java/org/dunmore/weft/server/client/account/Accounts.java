@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -42,6 +43,7 @@ public final class Accounts {
     private final Set<String> deactivatedUserIds = new TreeSet<>();
     private final Set<String> unconfirmedUserIds = new TreeSet<>();
     private Runnable deactivationListener = () -> {};
+    private Predicate<String> hasMembership = _ -> false;
 
     public Accounts(ServerContext context, Devices devices) {
         this.context = context;
@@ -132,15 +134,27 @@ public final class Accounts {
     public CompletableFuture<Void> reactivateUser(String localpart, String password) {
         String userId = getExistingUserId(localpart);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenAccept(passwordHash -> {
-            if (!deactivatedUserIds.remove(userId)) {
+            if (!deactivatedUserIds.contains(userId)) {
                 throw MatrixException.createInvalidParameterError("user " + userId + " is not deactivated");
             }
+            if (!unconfirmedUserIds.contains(userId) && hasMembership.test(userId)) {
+                ClientErrors.requireStorage(context);
+                deactivationListener.run();
+                throw new MatrixException(
+                        409, "M_UNKNOWN", "user " + userId + " has not yet left all rooms; repeat the command later");
+            }
+            deactivatedUserIds.remove(userId);
             storeAccount(userId, passwordHash);
         });
     }
 
     public void setDeactivationListener(Runnable listener) {
         deactivationListener = listener;
+    }
+
+    /** Sets the test for whether a user has a room or an invite left, which prevents a reactivation. */
+    public void setMembershipPredicate(Predicate<String> predicate) {
+        hasMembership = predicate;
     }
 
     public List<String> listDeactivatedUserIds() {

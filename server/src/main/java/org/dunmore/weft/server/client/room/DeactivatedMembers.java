@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.ServerContext;
@@ -44,6 +45,7 @@ final class DeactivatedMembers {
             sweptFrontiers.clear();
             sweepRooms();
         });
+        accounts.setMembershipPredicate(this::hasMembership);
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(this::sweepRooms, SWEEP_PERIOD_SECONDS, SWEEP_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
@@ -57,11 +59,9 @@ final class DeactivatedMembers {
             context.gateway().getInvites(userId).forEach(invite -> scheduleLeave(new Leave(userId, invite.roomId())));
         }
         for (Room room : context.rooms().getRooms()) {
-            if (!Objects.equals(sweptFrontiers.get(room.getId()), room.getCurrentFrontier())
-                    && room.getServers().isJoined(context.serverName())) {
+            if (!Objects.equals(sweptFrontiers.get(room.getId()), room.getCurrentFrontier())) {
                 List<String> memberIds = userIds.stream()
-                        .filter(userId ->
-                                Memberships.isPresent(room.getCurrentState().getMembership(userId)))
+                        .filter(userId -> needsLeave(userId, room))
                         .toList();
                 memberIds.forEach(userId -> scheduleLeave(new Leave(userId, room.getId())));
                 if (memberIds.isEmpty()) {
@@ -69,6 +69,17 @@ final class DeactivatedMembers {
                 }
             }
         }
+    }
+
+    private boolean hasMembership(String userId) {
+        return !context.gateway().getInvites(userId).isEmpty()
+                || context.rooms().getRooms().stream().anyMatch(room -> needsLeave(userId, room));
+    }
+
+    private boolean needsLeave(String userId, Room room) {
+        Membership membership = room.getCurrentState().getMembership(userId);
+        return Memberships.isPresent(membership)
+                && !(membership == Membership.INVITE && memberships.isInviteDeclined(userId, room));
     }
 
     /** Leaves are a millisecond apart, so that a user with many rooms does not stall the event loop. */

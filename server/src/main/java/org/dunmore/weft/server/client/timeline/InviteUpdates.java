@@ -2,17 +2,22 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
@@ -33,7 +38,8 @@ final class InviteUpdates {
     private final Map<RoomId, Integer> pendingInvites = new LinkedHashMap<>();
     private final Map<RoomId, Invite> newInvites = new LinkedHashMap<>();
 
-    private record Invite(Membership membership, EventId eventId, Supplier<List<byte[]>> strippedState) {}
+    private record Invite(
+            Membership membership, EventId eventId, String senderId, Supplier<List<byte[]>> strippedState) {}
 
     InviteUpdates(Map<RoomId, Integer> knownInvites) {
         this.knownInvites = knownInvites;
@@ -44,7 +50,8 @@ final class InviteUpdates {
         StateEvent member = requireNonNull(reader.access().getMemberEvent());
         invites.put(
                 reader.getRoom().getId(),
-                new Invite(member.getMembership(), member.getId(), () -> stripState(reader, member)));
+                new Invite(
+                        member.getMembership(), member.getId(), member.getSender(), () -> stripState(reader, member)));
     }
 
     void addRemoteInvite(RoomGateway.RemoteInvite invite) {
@@ -53,6 +60,7 @@ final class InviteUpdates {
                 new Invite(
                         Membership.INVITE,
                         invite.eventId(),
+                        invite.strippedState().getLast().sender(),
                         () -> invite.strippedState().stream()
                                 .filter(EventBody::isState)
                                 .map(body -> EventRenderer.renderStripped(body, false))
@@ -61,11 +69,11 @@ final class InviteUpdates {
 
     /** Selects the invites to send, and returns those that the client then knows of. */
     Map<RoomId, Integer> selectInvites() {
-        int freeCount =
-                MAX_PENDING_INVITES - knownInvites.size() + getEndedRoomIds().size();
+        Set<RoomId> addedRoomIds = selectAddedRoomIds(
+                MAX_PENDING_INVITES - knownInvites.size() + getEndedRoomIds().size());
         for (Map.Entry<RoomId, Invite> entry : invites.entrySet()) {
             Integer knownHash = knownInvites.get(entry.getKey());
-            if (knownHash != null || freeCount-- > 0) {
+            if (knownHash != null || addedRoomIds.contains(entry.getKey())) {
                 int hash = entry.getValue().eventId.hashCode();
                 pendingInvites.put(entry.getKey(), hash);
                 if (knownHash == null || knownHash != hash) {
@@ -74,6 +82,25 @@ final class InviteUpdates {
             }
         }
         return pendingInvites;
+    }
+
+    /** Gives each free entry to the inviting server that has the fewest, so that one server cannot hide the others. */
+    private Set<RoomId> selectAddedRoomIds(int freeCount) {
+        if (invites.isEmpty()) {
+            return Set.of();
+        }
+        Map<Boolean, List<RoomId>> roomIdsByKnown =
+                invites.keySet().stream().collect(Collectors.partitioningBy(knownInvites::containsKey));
+        Map<String, Integer> countsByServer = new HashMap<>();
+        ToIntFunction<RoomId> counter = roomId -> countsByServer.merge(
+                Identifiers.getServerName(requireNonNull(invites.get(roomId)).senderId), 1, Integer::sum);
+        requireNonNull(roomIdsByKnown.get(true)).forEach(counter::applyAsInt);
+        return requireNonNull(roomIdsByKnown.get(false)).stream()
+                .map(roomId -> Map.entry(roomId, counter.applyAsInt(roomId)))
+                .sorted(Map.Entry.comparingByValue())
+                .limit(Math.max(0, freeCount))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the rooms for which the client knows of an invite or knock that is no longer pending. */

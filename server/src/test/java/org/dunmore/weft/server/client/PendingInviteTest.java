@@ -1,0 +1,80 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.gateway.StrippedState;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Which invites and memberships a user keeps through a flood of invites, and through a deactivation. */
+class PendingInviteTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final ApiFixture.User amal = server.registerUser("amal");
+    private final ApiFixture.User bo = server.registerUser("bo");
+
+    @Test
+    void invitesOfOneServerHideNoneOfAnother() {
+        for (int index = 0; index < 200; index++) {
+            addRemoteInvite(index, "@flood:b.test");
+        }
+        String firstRoomId = addRemoteInvite(200, "@honest:c.test");
+        JsonNode initial = bo.get("/sync").assertOk();
+        assertThat(initial.at("/rooms/invite").propertyNames()).hasSize(64).contains(firstRoomId);
+
+        String secondRoomId = addRemoteInvite(201, "@honest:d.test");
+        server.gateway.invitesByUser.get(bo.id).removeFirst();
+        assertThat(bo.get("/sync?since=" + initial.get("next_batch").stringValue())
+                        .assertOk()
+                        .at("/rooms/invite")
+                        .propertyNames())
+                .containsExactly(secondRoomId);
+    }
+
+    @Test
+    void deactivationDeclinesAnInviteToARoomWithoutALocalMember() {
+        String roomId = amal.createRoom("{}");
+        amal.changeMembership(roomId, "invite", bo.id).assertOk();
+        amal.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
+        reactivateBo();
+
+        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
+                .isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void reactivationIsRefusedUntilTheUserHasLeft() {
+        String roomId = amal.createRoom("{'preset':'public_chat'}");
+        bo.joinRoom(roomId).assertOk();
+        server.storageAvailable = false;
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
+
+        assertThatThrownBy(this::reactivateBo).hasMessageContaining("disk");
+
+        server.storageAvailable = true;
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
+        reactivateBo();
+        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
+                .isEqualTo(Membership.LEAVE);
+    }
+
+    private void reactivateBo() {
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("bo", "correct horse"))
+                .join();
+    }
+
+    private String addRemoteInvite(int index, String senderId) {
+        String id = "%042dA".formatted(index);
+        server.gateway.addInvite(
+                bo.id,
+                RoomId.parse("!" + id),
+                EventId.parse("$" + id),
+                StrippedState.createMemberBody(senderId, bo.id, Membership.INVITE));
+        return "!" + id;
+    }
+}
