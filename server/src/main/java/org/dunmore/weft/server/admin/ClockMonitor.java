@@ -25,7 +25,7 @@ final class ClockMonitor {
             if (!originName.equals(server.serverName())) {
                 samplesByServer.merge(
                         originName,
-                        new Sample(event.getTimestamp() - time.getWallMillis(), time.getMonotonicMillis()),
+                        new Sample(event.getTimestamp() - time.getMonotonicMillis(), time.getMonotonicMillis()),
                         (old, fresh) -> isRecent(old) && old.offsetMillis() > fresh.offsetMillis() ? old : fresh);
             }
         });
@@ -39,12 +39,15 @@ final class ClockMonitor {
                 .mapToLong(Sample::offsetMillis)
                 .sorted()
                 .toArray();
-        return offsets.length == 0 ? null : offsets[offsets.length / 2];
+        return offsets.length == 0
+                ? null
+                : offsets[offsets.length / 2] + time.getMonotonicMillis() - time.getWallMillis();
     }
 
     private boolean isRecent(Sample sample) {
         return time.getMonotonicMillis() - sample.monotonicMillis() < SAMPLE_LIFETIME_MILLIS;
     }
 
+    /** {@code offsetMillis} is relative to the monotonic clock, so that it stays valid when the wall clock steps. */
     private record Sample(long offsetMillis, long monotonicMillis) {}
 }

@@ -52,6 +52,8 @@ final class ApiFixture implements TimeSource, CommitGate {
     /** Added to the timestamps of authored events. */
     long eventClockOffsetMillis;
 
+    long wallClockOffsetMillis;
+
     InetAddress clientAddress = InetAddress.getLoopbackAddress();
     boolean storageAvailable = true;
     RoomRegistry rooms;
@@ -147,7 +149,7 @@ final class ApiFixture implements TimeSource, CommitGate {
 
     @Override
     public long getWallMillis() {
-        return nowMillis;
+        return nowMillis + wallClockOffsetMillis;
     }
 
     @Override

@@ -62,7 +62,9 @@ class LoginTest {
         first.put("/devices/PHONE", "{'display_name':'Old phone'}").assertOk();
         User second = server.toUser(server.getAnonymousUser().post("/login", body));
         first.get("/devices").assertError(401, "M_UNKNOWN_TOKEN");
-        second.get("/devices").assertBody("{'devices':[{'device_id':'PHONE','display_name':'Old phone'}]}");
+        second.get("/devices")
+                .assertBody("{'devices':[{'device_id':'PHONE','display_name':'Old phone',"
+                        + "'last_seen_ip':null,'last_seen_ts':null}]}");
     }
 
     @Test

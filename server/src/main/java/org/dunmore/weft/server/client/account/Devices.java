@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -29,14 +28,12 @@ public final class Devices {
     private static final int TOKEN_BYTES = 24;
     private static final int DEVICE_ID_BYTES = 6;
 
-    private final TimeSource time;
     private final JsonTable devices;
     private final JsonTable tokens;
     private final Counter deviceNumbers;
     private final Map<String, Session> sessionsByTokenHash = new LruMap<>(MAX_CACHED_SESSIONS);
 
     public Devices(ServerContext context) {
-        time = context.time();
         devices = new JsonTable(context.store(), Table.DEVICES);
         tokens = new JsonTable(context.store(), Table.ACCESS_TOKENS);
         deviceNumbers = new Counter(context.store(), COUNTER_NAME);
@@ -65,6 +62,7 @@ public final class Devices {
     /** Issues a token, which replaces that of an existing device, and returns the body of a login response. */
     ObjectNode logIn(String userId, DeviceOptions options) {
         String deviceId = Objects.requireNonNullElseGet(options.deviceId(), () -> Secrets.createToken(DEVICE_ID_BYTES));
+        long loginNumber = deviceNumbers.incrementAndGet();
         ObjectNode device = devices.find(userId, deviceId);
         if (device != null) {
             revokeToken(device);
@@ -72,12 +70,12 @@ public final class Devices {
             deleteOldestDeviceIfFull(userId);
             device = JsonFields.createObject()
                     .put("device_id", deviceId)
-                    .put("number", deviceNumbers.incrementAndGet())
+                    .put("number", loginNumber)
                     .put("display_name", options.displayName());
         }
         String accessToken = Secrets.createToken(TOKEN_BYTES);
         String tokenHash = Secrets.hashToken(accessToken);
-        devices.put(device.put("token_hash", tokenHash).put("login_ts", time.getWallMillis()), userId, deviceId);
+        devices.put(device.put("token_hash", tokenHash).put("login_number", loginNumber), userId, deviceId);
         ObjectNode identity = JsonFields.createObject().put("user_id", userId).put("device_id", deviceId);
         tokens.put(identity.deepCopy().set("number", device.get("number")), tokenHash);
         return identity.put("access_token", accessToken);
@@ -115,12 +113,15 @@ public final class Devices {
                 .forEach(deviceId -> deleteDevice(userId, deviceId));
     }
 
+    /** Data format 5 or earlier stored {@code login_ts} in place of {@code login_number}. */
     private void deleteOldestDeviceIfFull(String userId) {
         List<ObjectNode> existing = devices.list(userId);
         if (existing.size() >= MAX_DEVICES_PER_USER) {
             ObjectNode oldest = Collections.min(
                     existing,
-                    Comparator.comparingLong(device -> device.get("login_ts").longValue()));
+                    Comparator.comparingLong((ObjectNode device) ->
+                                    device.path("login_number").longValue(0))
+                            .thenComparingLong(device -> device.path("login_ts").longValue(0)));
             deleteDevice(userId, oldest.get("device_id").stringValue());
         }
     }
@@ -139,8 +140,11 @@ public final class Devices {
         sessionsByTokenHash.remove(tokenHash);
     }
 
+    /** The schema of matrix-nio requires the optional properties, and accepts null. */
     private static ObjectNode renderDevice(ObjectNode device) {
-        return device.retain("device_id", "display_name").removeNulls();
+        return device.retain("device_id", "display_name")
+                .putNull("last_seen_ip")
+                .putNull("last_seen_ts");
     }
 
     /** The device properties of a login or registration request. */

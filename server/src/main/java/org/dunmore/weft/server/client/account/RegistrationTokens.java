@@ -2,6 +2,10 @@ package org.dunmore.weft.server.client.account;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -10,16 +14,28 @@ import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.http.MatrixException;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Tokens that permit a limited number of registrations until they expire. The store holds only their hashes. */
+/**
+ * Tokens that permit a limited number of registrations until they expire. The store holds only their hashes. A sweep
+ * adds the uptime to each token's stored age and deletes expired ones, so that a step of the wall clock revives none.
+ */
 public final class RegistrationTokens {
     private static final int TOKEN_BYTES = 10;
+    private static final long SWEEP_PERIOD_MILLIS = 60_000;
+
+    /** A token's age is unknown, and it is refused, while the clock is further than this before its creation. */
+    private static final long MAX_CLOCK_STEP_MILLIS = 300_000;
 
     private final ServerContext context;
     private final JsonTable tokens;
+    private long lastSweepMillis;
 
     public RegistrationTokens(ServerContext context) {
         this.context = context;
         tokens = new JsonTable(context.store(), Table.REGISTRATION_TOKENS);
+        lastSweepMillis = context.time().getMonotonicMillis();
+        var _ = context.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::sweepTokens, SWEEP_PERIOD_MILLIS, SWEEP_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public String createToken(int useCount, long lifetimeMillis) {
@@ -33,6 +49,7 @@ public final class RegistrationTokens {
                 JsonFields.createObject()
                         .put("remaining_uses", useCount)
                         .put("created_ts", context.time().getWallMillis())
+                        .put("age_ms", lastSweepMillis - context.time().getMonotonicMillis())
                         .put("lifetime_ms", lifetimeMillis),
                 Secrets.hashToken(token));
         return token;
@@ -48,9 +65,46 @@ public final class RegistrationTokens {
 
     boolean isValid(String token) {
         ObjectNode entry = tokens.find(Secrets.hashToken(token));
-        return entry != null
-                && context.time().getWallMillis() - entry.get("created_ts").longValue()
-                        < entry.get("lifetime_ms").longValue();
+        if (entry != null && isExpired(entry)) {
+            deleteToken(token);
+            return false;
+        }
+        return entry != null && getWallAgeMillis(entry) >= -MAX_CLOCK_STEP_MILLIS;
+    }
+
+    private void sweepTokens() {
+        if (!context.commitGate().isStorageAvailable()) {
+            return;
+        }
+        List<String> tokenHashes = new ArrayList<>();
+        context.store()
+                .scanPrefix(
+                        Table.REGISTRATION_TOKENS.createKey(),
+                        (key, _) -> tokenHashes.add(new ByteReader(key, 1, key.length).readTrustedString()));
+        for (String tokenHash : tokenHashes) {
+            ObjectNode entry = requireNonNull(tokens.find(tokenHash));
+            if (isExpired(entry)) {
+                tokens.delete(tokenHash);
+            } else {
+                tokens.put(entry.put("age_ms", getAgeMillis(entry)), tokenHash);
+            }
+        }
+        lastSweepMillis = context.time().getMonotonicMillis();
+    }
+
+    private boolean isExpired(ObjectNode entry) {
+        return getAgeMillis(entry) >= entry.get("lifetime_ms").longValue();
+    }
+
+    /** {@code age_ms} is the age at {@link #lastSweepMillis}. Data format 5 or earlier did not store it. */
+    private long getAgeMillis(ObjectNode entry) {
+        return Math.max(
+                getWallAgeMillis(entry),
+                entry.path("age_ms").longValue(0) + context.time().getMonotonicMillis() - lastSweepMillis);
+    }
+
+    private long getWallAgeMillis(ObjectNode entry) {
+        return context.time().getWallMillis() - entry.get("created_ts").longValue();
     }
 
     /** Counts one use of a valid token. */
