@@ -6,7 +6,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -22,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class CitationIndex {
     private static final int MAX_FILES_PER_EVENT = 8;
 
-    /** A look-up reads this many of a room's first citations of a file, and as many of its last. */
-    private static final int MAX_SCANNED_COUNT = 8;
+    /** A scan ends when it has selected this many citations, or read {@link #MAX_SCANNED_COUNT}. */
+    private static final int MAX_SELECTED_COUNT = 8;
+
+    private static final int MAX_SCANNED_COUNT = 256;
 
     /**
      * A URI as the value of a property such as {@code url} or {@code thumbnail_url}. JSON may escape a slash. Other strings
@@ -104,16 +109,32 @@ final class CitationIndex {
                 .map(number -> requireNonNull(rooms.findRoom(number)));
     }
 
-    /** Returns the first and the last citations in {@code room}, so that a flood of them costs a reader nothing. */
-    Stream<Citation> streamCitations(MediaId id, Room room) {
-        byte[] startKey = createKey(id, room.getNumber(), 0);
+    /**
+     * Returns citations in {@code room} that satisfy {@code filter}: the first from each of {@code startPositions} on,
+     * and the last before {@code endPosition}. So a flood of citations costs a reader little.
+     */
+    Stream<Citation> streamCitations(
+            MediaId id, Room room, IntStream startPositions, int endPosition, Predicate<Citation> filter) {
+        byte[] firstKey = createKey(id, room.getNumber(), 0);
         byte[] endKey = createKey(id, room.getNumber() + 1, 0);
-        List<byte[]> keys = new ArrayList<>(store.listKeys(startKey, endKey, MAX_SCANNED_COUNT));
-        if (keys.size() == MAX_SCANNED_COUNT) {
-            store.scanBackward(startKey, endKey, (key, _) -> keys.add(key) && keys.size() < 2 * MAX_SCANNED_COUNT);
-        }
-        return keys.stream()
+        Function<List<byte[]>, Stream<Citation>> selector = keys -> keys.stream()
                 .map(key -> new Citation(id, room, ByteReader.getInt(key, key.length - Integer.BYTES)))
+                .filter(filter)
+                .limit(MAX_SELECTED_COUNT);
+        List<byte[]> firstKeys = store.listKeys(firstKey, endKey, MAX_SELECTED_COUNT);
+        if (firstKeys.size() < MAX_SELECTED_COUNT) {
+            return selector.apply(firstKeys);
+        }
+        List<byte[]> lastKeys = new ArrayList<>();
+        store.scanBackward(
+                firstKey,
+                createKey(id, room.getNumber(), endPosition),
+                (key, _) -> lastKeys.add(key) && lastKeys.size() < MAX_SCANNED_COUNT);
+        return Stream.concat(
+                        startPositions.mapToObj(position ->
+                                store.listKeys(createKey(id, room.getNumber(), position), endKey, MAX_SCANNED_COUNT)),
+                        Stream.of(lastKeys))
+                .flatMap(selector)
                 .distinct();
     }
 

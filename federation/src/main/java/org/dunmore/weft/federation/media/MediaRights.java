@@ -3,11 +3,15 @@ package org.dunmore.weft.federation.media;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -20,6 +24,9 @@ import org.dunmore.weft.federation.wire.MediaId;
 final class MediaRights {
     /** Bounds the citations that one request tries to verify. */
     private static final int MAX_CANDIDATE_COUNT = 8;
+
+    /** Bounds the scans for the citations of one room. */
+    private static final int MAX_MEMBER_EVENT_COUNT = 16;
 
     private final NodeContext context;
     private final CitationIndex index;
@@ -92,11 +99,39 @@ final class MediaRights {
                 .flatMap(room -> {
                     ReadAccess access = views.apply(room).getAccess(userId);
                     return access.canReadRoom()
-                            ? index.streamCitations(id, room)
-                                    .filter(citation -> access.canSee(citation.position()) && isShown(citation))
+                            ? index.streamCitations(
+                                    id,
+                                    room,
+                                    streamStartPositions(room, access),
+                                    access.getEndPosition(),
+                                    citation -> isReadable(citation, access) && isShown(citation))
                             : Stream.empty();
                 })
                 .toList();
+    }
+
+    /** Returns where the events that the reader may see can begin: at 0, at the room's avatar, and at their member events. */
+    private static IntStream streamStartPositions(Room room, ReadAccess access) {
+        Stream<StateEvent> memberEvents = Stream.iterate(
+                        access.getMemberEvent(), Objects::nonNull, StateEvent::getReplacedEvent)
+                .limit(MAX_MEMBER_EVENT_COUNT);
+        StateEvent avatar = room.getStateGraph().getStateEvent(access.getStateFrontier(), "m.room.avatar", "");
+        return IntStream.concat(
+                IntStream.of(0),
+                Stream.concat(Stream.ofNullable(avatar), memberEvents).mapToInt(StateEvent::getPosition));
+    }
+
+    /** Returns whether the citing event is in the reader's timeline, or in the state that the reader may request. */
+    private static boolean isReadable(Citation citation, ReadAccess access) {
+        if (access.canSee(citation.position())) {
+            return true;
+        }
+        EventBody body = citation.room().getEvent(citation.position()).getBody();
+        String stateKey = body.stateKey();
+        StateEvent current = stateKey == null
+                ? null
+                : citation.room().getStateGraph().getStateEvent(access.getStateFrontier(), body.type(), stateKey);
+        return current != null && current.getPosition() == citation.position();
     }
 
     /** Sorts those in joined rooms first, then verified ones, then old ones. */

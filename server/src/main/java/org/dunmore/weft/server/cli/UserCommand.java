@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class UserCommand {
             description = "Reads a password from a line of standard input instead of generating one.")
     boolean readsPassword;
 
-    private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
 
     @Command(name = "add", description = "Creates accounts and prints their passwords.")
     int addUsers(
@@ -105,7 +106,12 @@ final class UserCommand {
                     .mapToObj(index -> PASSWORD_ALPHABET.substring(index, index + 1))
                     .collect(Collectors.joining());
         }
-        String line = input.readLine();
+        String line;
+        try {
+            line = input.readLine();
+        } catch (CharacterCodingException _) {
+            throw new ConfigException("--password-stdin: standard input is not valid UTF-8");
+        }
         if (line == null || line.isEmpty()) {
             throw new ConfigException("--password-stdin: standard input has no line with a password");
         }

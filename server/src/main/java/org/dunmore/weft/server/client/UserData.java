@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -66,6 +67,11 @@ record UserData(
     @Override
     public List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition) {
         return receipts.getReadMarkers(userId, room, sincePosition);
+    }
+
+    @Override
+    public List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots) {
+        return receipts.getArchivedMarkers(userId, room, threadRoots);
     }
 
     @Override

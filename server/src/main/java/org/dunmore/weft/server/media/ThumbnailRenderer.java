@@ -1,10 +1,14 @@
 package org.dunmore.weft.server.media;
 
+import java.awt.Color;
 import java.awt.Graphics2D;
 import java.awt.Rectangle;
 import java.awt.RenderingHints;
+import java.awt.color.ColorSpace;
+import java.awt.color.ICC_ColorSpace;
 import java.awt.geom.AffineTransform;
 import java.awt.image.BufferedImage;
+import java.awt.image.ColorModel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -117,10 +121,39 @@ final class ThumbnailRenderer {
         parameters.setSourceRegion(region);
         parameters.setSourceSubsampling(step, step, 0, 0);
         return resampleImage(
-                reader.read(0, parameters),
+                convertSamples(reader.read(0, parameters)),
                 (int) Math.max(1, Math.round(region.width / reduction)),
                 (int) Math.max(1, Math.round(region.height / reduction)),
                 orientation);
+    }
+
+    /** Converts gray with alpha and CMYK to sRGB. Java 2D takes their samples for linear light, and would brighten them. */
+    private static BufferedImage convertSamples(BufferedImage source) {
+        ColorModel model = source.getColorModel();
+        ColorSpace space = model.getColorSpace();
+        boolean isGray = space.getType() == ColorSpace.TYPE_GRAY && model.hasAlpha();
+        boolean isCmyk = space.getType() == ColorSpace.TYPE_CMYK && !(space instanceof ICC_ColorSpace);
+        if (!isGray && !isCmyk) {
+            return source;
+        }
+        BufferedImage target = new BufferedImage(
+                source.getWidth(),
+                source.getHeight(),
+                isGray ? BufferedImage.TYPE_INT_ARGB : BufferedImage.TYPE_INT_RGB);
+        float[] samples = new float[model.getNumComponents()];
+        Object pixel = null;
+        for (int y = 0; y < source.getHeight(); y++) {
+            for (int x = 0; x < source.getWidth(); x++) {
+                pixel = source.getRaster().getDataElements(x, y, pixel);
+                model.getNormalizedComponents(pixel, samples, 0);
+                float white = isGray ? 1 : 1 - samples[3];
+                Color color = isGray
+                        ? new Color(samples[0], samples[0], samples[0], samples[1])
+                        : new Color((1 - samples[0]) * white, (1 - samples[1]) * white, (1 - samples[2]) * white);
+                target.setRGB(x, y, color.getRGB());
+            }
+        }
+        return target;
     }
 
     /** Scales {@code source} to {@code width} x {@code height}, and then applies the Exif {@code orientation}. */

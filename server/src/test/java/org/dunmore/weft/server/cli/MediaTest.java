@@ -81,6 +81,36 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
+    void laterMemberGetsTheCurrentAvatarAndNoEarlierOne() throws Exception {
+        restrictHistory();
+        List<String> uris = List.of(uploadFile(alice, createContent(100)), uploadFile(alice, CONTENT));
+        uris.forEach(uri -> alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.avatar", Map.of("url", uri)));
+
+        JsonClient bob = addSouth();
+
+        assertThat(downloadFile(bob, uris.getLast()).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(bob, uris.getFirst()).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void formerMemberGetsAFileThatIsOftenCitedOutsideTheMembership() throws Exception {
+        restrictHistory();
+        String uri = uploadFile(alice, CONTENT);
+        JsonClient carol = federation.registerUser("north", "carol");
+        for (int index = 0; index < 40; index++) {
+            if (index == 20) {
+                TrainingRun.joinRoom(carol, roomId, "north");
+                assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+            } else if (index == 21) {
+                carol.sendRequest("POST", "/rooms/" + roomId + "/leave", Map.of());
+            }
+            citeFile(alice, roomId, uri);
+        }
+
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void serverThatHasLeftSuppliesItsFiles() throws Exception {
         JsonClient bob = addSouth();
         String uri = uploadFile(bob, CONTENT);
@@ -417,6 +447,11 @@ class MediaTest extends FederationFixture {
                 .flatMap(Arrays::stream)
                 .map(file -> file.toPath())
                 .toList();
+    }
+
+    private void restrictHistory() {
+        alice.sendRequest(
+                "PUT", "/rooms/" + roomId + "/state/m.room.history_visibility", Map.of("history_visibility", "joined"));
     }
 
     private void redactEvent(String eventId) {

@@ -115,6 +115,31 @@ class SearchTest {
         amal.post("/user_directory/search", "{'search_term':'bo'}").assertBody("{'limited':false,'results':[]}");
     }
 
+    @Test
+    void findsAUserByTheNameInEachRoom() {
+        ApiFixture otherServer = new ApiFixture("town.test");
+        ApiFixture.User remote = otherServer.registerUser("remote");
+        List<String> names = List.of("Nurse", "Driver", "Cook");
+        for (String name : names) {
+            String id = amal.createRoom("{'preset':'public_chat'}");
+            otherServer.pullFrom(server, id);
+            for (ApiFixture.User user : List.of(remote, bo)) {
+                user.joinRoom(id).assertOk();
+                user.put(
+                                "/rooms/" + id + "/state/m.room.member/" + user.id,
+                                "{'membership':'join','displayname':'" + name + "'}")
+                        .assertOk();
+            }
+            server.pullFrom(otherServer, id);
+        }
+        for (String name : names) {
+            assertThat(amal.post("/user_directory/search", "{'search_term':'" + name + "'}")
+                            .assertOk()
+                            .findValuesAsString("user_id"))
+                    .containsExactly(bo.id, remote.id);
+        }
+    }
+
     private static List<String> searchBodies(ApiFixture.User user) {
         JsonNode page = getPage(sendSearch(user, "", "'search_term':'water'"));
         assertThat(page.path("results")).hasSize(page.path("count").asInt());

@@ -142,6 +142,26 @@ class UserDataTest {
     }
 
     @Test
+    void threadsStayReadBeyondTheLimitOfReceipts() {
+        for (int index = 0; index < 1100; index++) {
+            String rootId = bo.sendText(roomId, "root").getString("event_id");
+            String replyId = bo.put(
+                            roomPath + "/send/m.room.message/reply" + index,
+                            "{'body':'reply','m.relates_to':{'rel_type':'m.thread','event_id':'" + rootId + "'}}")
+                    .getString("event_id");
+            amal.post(roomPath + "/receipt/m.read/" + rootId, "{'thread_id':'main'}")
+                    .assertOk();
+            if (index > 0) {
+                amal.post(roomPath + "/receipt/m.read/" + replyId, "{'thread_id':'" + rootId + "'}")
+                        .assertOk();
+            }
+        }
+        assertThat(getUnreadCount()).isEqualTo(1);
+        server.restartServer();
+        assertThat(getUnreadCount()).isEqualTo(1);
+    }
+
+    @Test
     void incrementalSyncHasTheAccountDataOfAnUnchangedRoom() {
         String token = amal.get("/sync").getString("next_batch");
         amal.put(userPath + roomPath + "/tags/m.favourite", "{}").assertOk();

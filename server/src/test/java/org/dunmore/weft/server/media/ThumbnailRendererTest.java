@@ -9,6 +9,7 @@ import java.awt.Rectangle;
 import java.awt.color.ColorSpace;
 import java.awt.color.ICC_Profile;
 import java.awt.image.BufferedImage;
+import java.awt.image.DataBuffer;
 import java.awt.image.IndexColorModel;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -23,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import javax.imageio.ImageIO;
+import javax.imageio.ImageTypeSpecifier;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.server.http.MatrixException;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,21 @@ class ThumbnailRendererTest {
                     .isEqualTo(new Rectangle(32, 32));
             assertThat(renderImage(image, ThumbnailSize.SCALE_800).getData().getBounds())
                     .isEqualTo(new Rectangle(700, 350));
+        }
+    }
+
+    @Test
+    void grayWithAlphaKeepsItsLevel() throws IOException {
+        for (int bitCount : List.of(8, 16)) {
+            BufferedImage image = ImageTypeSpecifier.createGrayscale(
+                            bitCount, bitCount == 8 ? DataBuffer.TYPE_BYTE : DataBuffer.TYPE_USHORT, false, false)
+                    .createBufferedImage(1, 1);
+            int scale = ((1 << bitCount) - 1) / 255;
+            image.getRaster().setPixel(0, 0, new int[] {0x40 * scale, 0xFF * scale});
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            ImageIO.write(image, "png", bytes);
+            assertThat(renderImage(bytes.toByteArray(), ThumbnailSize.CROP_32).getRGB(0, 0))
+                    .isEqualTo(0xFF404040);
         }
     }
 

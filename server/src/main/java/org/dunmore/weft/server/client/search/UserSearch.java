@@ -1,9 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,7 +58,6 @@ public final class UserSearch {
         private final String searcherId;
         private final Executor executor;
         private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
-        private final Set<String> examinedUserIds = new HashSet<>();
         private final TreeMap<String, ObjectNode> resultsByUserId = new TreeMap<>();
         private boolean limited;
 
@@ -102,18 +99,22 @@ public final class UserSearch {
                             && state.getMembership(searcherId) != Membership.BAN
                             && room.getServers().isJoined(context.serverName()))) {
                 state.forEach(event -> {
-                    if (event.getMembership() == Membership.JOIN
-                            && !Identifiers.isUserOfServer(event.getStateKey(), context.serverName())
-                            && examinedUserIds.add(event.getStateKey())) {
-                        steps.add(() -> examineRemoteMember(room, event));
+                    if (event.getMembership() == Membership.JOIN) {
+                        steps.addFirst(() -> examineMember(room, event));
                     }
                 });
             }
         }
 
-        private void examineRemoteMember(Room room, StateEvent member) {
+        /** A user can have another name in each room. The result has the first name that matches. */
+        private void examineMember(Room room, StateEvent member) {
+            String userId = member.getStateKey();
+            if (resultsByUserId.containsKey(userId)
+                    || (Identifiers.isUserOfServer(userId, context.serverName()) && !accounts.isActive(userId))) {
+                return;
+            }
             examineProfile(
-                    member.getStateKey(),
+                    userId,
                     views.apply(room).isShownInFull(member.getPosition())
                             ? Contents.parseContent(
                                     room.getEvent(member.getPosition()).getBody())

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,7 @@ final class UnreadCount {
                         .getStateGraph()
                         .findUser(reader.viewer().userId()))
                 .index();
-        ReadRanges readRanges = new ReadRanges(reader.view(), markers, position, blockEnd);
+        ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
         boolean isVisible =
                 reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY
@@ -133,6 +134,18 @@ final class UnreadCount {
                 readEndPosition = position + 1;
             }
         }
+    }
+
+    private List<ReadMarker> listMarkers(RoomReader reader, MessageBlock block) {
+        List<ReadMarker> archivedMarkers = reader.services()
+                .userData()
+                .getArchivedMarkers(
+                        reader.viewer().userId(),
+                        reader.getRoom(),
+                        block.threadRoots.values().intStream());
+        return archivedMarkers.isEmpty()
+                ? markers
+                : Stream.concat(markers.stream(), archivedMarkers.stream()).toList();
     }
 
     private static void writeCount(String name, int count, JsonOutput output) {

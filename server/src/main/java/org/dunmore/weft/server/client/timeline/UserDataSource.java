@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public interface UserDataSource {
 
     /** Returns what the user's receipts that were stamped after {@code sincePosition} cover. */
     List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition);
+
+    /** Returns what receipts that {@link #getReadMarkers} no longer lists cover of the threads with {@code threadRoots}. */
+    List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots);
 
     boolean isForgotten(String userId, Room room);
 

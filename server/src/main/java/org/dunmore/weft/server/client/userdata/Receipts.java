@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
@@ -45,8 +46,11 @@ public final class Receipts {
     private static final String MAIN_THREAD_ID = "main";
     private static final int MAX_CACHED_ROOMS = 4096;
 
-    /** Beyond this many receipts of a user in a room, the oldest receipt for a thread is deleted. */
+    /** Beyond this many receipts of a user in a room, the oldest for a thread is archived: it only counts as read. */
     private static final int MAX_RECEIPTS_PER_USER = 1024;
+
+    /** The first string in the key of an archived receipt. Other keys start with a room ID. */
+    private static final String ARCHIVE_PREFIX = "archive";
 
     private final TimeSource time;
     private final RoomAccess rooms;
@@ -114,6 +118,33 @@ public final class Receipts {
                         .toList();
     }
 
+    /** Returns what the user's archived receipts cover of the threads with {@code threadRoots}. */
+    public List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots) {
+        if (getReceipts(room).byUser.getOrDefault(userId, Map.of()).size() < MAX_RECEIPTS_PER_USER) {
+            return List.of();
+        }
+        return threadRoots
+                .distinct()
+                .filter(threadRoot -> threadRoot >= 0)
+                .mapToObj(threadRoot -> room.getEvent(threadRoot).getId().toString())
+                .flatMap(threadId -> Stream.of(PUBLIC_TYPE, PRIVATE_TYPE)
+                        .flatMap(
+                                type -> Stream.ofNullable(findArchivedReceipt(room, userId, new Slot(type, threadId)))))
+                .map(Receipt::marker)
+                .toList();
+    }
+
+    private @Nullable Receipt findArchivedReceipt(Room room, String userId, Slot slot) {
+        ObjectNode json = slot.threadId == null ? null : storedReceipts.find(createArchiveKey(room, userId, slot));
+        return json == null ? null : Receipt.fromJson(room, json);
+    }
+
+    private static String[] createArchiveKey(Room room, String userId, Slot slot) {
+        return new String[] {
+            ARCHIVE_PREFIX, room.getId().toString(), userId, slot.type, Objects.requireNonNull(slot.threadId)
+        };
+    }
+
     private Response postReceipt(Request request, Session session) {
         Room room = rooms.getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
         String type = request.getPathParameter("receiptType");
@@ -161,6 +192,9 @@ public final class Receipts {
         }
         RoomReceipts receipts = getReceipts(room);
         Receipt replaced = receipts.byUser.getOrDefault(userId, Map.of()).get(new Slot(type, threadId));
+        if (replaced == null) {
+            replaced = findArchivedReceipt(room, userId, new Slot(type, threadId));
+        }
         ReadMarker oldMarker = replaced == null ? ReadMarker.createEmpty(threadRoot) : replaced.marker();
         ReadMarker marker = oldMarker.advanceTo(views.apply(room), event.getPosition());
         if (!marker.equals(oldMarker)) {
@@ -169,6 +203,8 @@ public final class Receipts {
             Receipt expired = receipts.addReceipt(receipt);
             if (expired != null) {
                 storedReceipts.delete(expired.createKey(roomId));
+                storedReceipts.put(
+                        expired.toJson(), createArchiveKey(room, userId, new Slot(expired.type(), expired.threadId())));
             }
             storedReceipts.put(receipt.toJson(), receipt.createKey(roomId));
             changeListener.accept(room);

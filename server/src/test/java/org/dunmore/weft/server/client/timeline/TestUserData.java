@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.http.MatrixException;
@@ -76,6 +77,11 @@ final class TestUserData implements UserDataSource {
     @Override
     public List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition) {
         return markerStreamPosition > sincePosition ? List.of(marker) : List.of();
+    }
+
+    @Override
+    public List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots) {
+        return List.of();
     }
 
     @Override
