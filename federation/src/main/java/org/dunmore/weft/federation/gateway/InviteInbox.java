@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.gateway;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +43,8 @@ public final class InviteInbox {
     /** Invites of users without an account are dropped beyond this, so that they cannot use up the whole limit. */
     private static final int MAX_UNKNOWN_USER_BYTES_PER_PEER = MAX_BYTES_PER_PEER / 2;
 
-    private record StoredInvite(ByteBuffer key, Invite invite, int byteCount) {}
+    /** {@code number} ends the key. It is 0, and not in the key, for an invite that data format 5 or earlier stored. */
+    private record StoredInvite(long number, Invite invite, int byteCount) {}
 
     private final NodeContext context;
     private final WithdrawnInvites withdrawnInvites;
@@ -160,7 +160,7 @@ public final class InviteInbox {
     public InviteStatus applyRedaction(Invite version) {
         findStoredCopy(version).ifPresent(stored -> {
             removeStoredInvite(stored);
-            storeInvite(stored.key.array(), StrippedState.redactDifferences(stored.invite, version));
+            storeInvite(stored.number, StrippedState.redactDifferences(stored.invite, version));
         });
         return InviteStatus.STORED;
     }
@@ -209,15 +209,15 @@ public final class InviteInbox {
         earlierInvites.stream()
                 .filter(stored -> getInvitingServer(stored.invite).equals(peerName))
                 .forEach(this::removeStoredInvite);
-        storeInvite(createNextKey(userId, invite.roomId(), earlierInvites), invite);
+        storeInvite(earlierInvites.isEmpty() ? 1 : earlierInvites.getLast().number + 1, invite);
         return success;
     }
 
-    private void storeInvite(byte[] key, Invite invite) {
+    private void storeInvite(long number, Invite invite) {
         String userId = getInvitee(invite);
         byte[] value = MessageCodec.encode(invite);
         bytesByPeer.merge(getInvitingServer(invite), value.length, Integer::sum);
-        context.store().put(key, value);
+        context.store().put(createKey(invite, number), value);
         invitedUserIds.add(userId);
         listeners.forEach(listener -> listener.accept(userId));
     }
@@ -239,11 +239,11 @@ public final class InviteInbox {
     /** Returns the invites in the order of their arrival. */
     private List<StoredInvite> listStoredInvites(String userId, RoomId roomId) {
         List<StoredInvite> invites = new ArrayList<>();
-        context.store()
-                .scanPrefix(
-                        createPrefix(userId, roomId),
-                        (key, value) ->
-                                invites.add(new StoredInvite(ByteBuffer.wrap(key), decodeInvite(value), value.length)));
+        byte[] prefix = createPrefix(userId, roomId);
+        context.store().scanPrefix(prefix, (key, value) -> {
+            long number = key.length == prefix.length ? 0 : new ByteReader(key, prefix.length, key.length).readLong();
+            return invites.add(new StoredInvite(number, decodeInvite(value), value.length));
+        });
         return invites;
     }
 
@@ -275,7 +275,7 @@ public final class InviteInbox {
 
     private void removeStoredInvite(StoredInvite stored) {
         bytesByPeer.merge(getInvitingServer(stored.invite), -stored.byteCount, Integer::sum);
-        context.store().delete(stored.key.array());
+        context.store().delete(createKey(stored.invite, stored.number));
     }
 
     /** While this server follows the room, the room's own state says who is invited. */
@@ -292,14 +292,9 @@ public final class InviteInbox {
         return (Invite) MessageCodec.decode(value);
     }
 
-    /** A key ends with a sequence number, except one that data format 5 or earlier stored. */
-    private static byte[] createNextKey(String userId, RoomId roomId, List<StoredInvite> earlierInvites) {
-        byte[] prefix = createPrefix(userId, roomId);
-        long lastNumber =
-                earlierInvites.isEmpty() || earlierInvites.getLast().key.limit() == prefix.length
-                        ? 0
-                        : earlierInvites.getLast().key.getLong(prefix.length);
-        return new ByteWriter().writeBytes(prefix).writeLong(lastNumber + 1).toByteArray();
+    private static byte[] createKey(Invite invite, long number) {
+        ByteWriter key = new ByteWriter().writeBytes(createPrefix(getInvitee(invite), invite.roomId()));
+        return (number == 0 ? key : key.writeLong(number)).toByteArray();
     }
 
     private static byte[] createPrefix(String userId, RoomId roomId) {
