@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -89,14 +89,15 @@ final class InviteUpdates {
         if (invites.isEmpty()) {
             return Set.of();
         }
-        Map<Boolean, List<RoomId>> roomIdsByKnown =
-                invites.keySet().stream().collect(Collectors.partitioningBy(knownInvites::containsKey));
         Map<String, Integer> countsByServer = new HashMap<>();
-        ToIntFunction<RoomId> counter = roomId -> countsByServer.merge(
-                Identifiers.getServerName(requireNonNull(invites.get(roomId)).senderId), 1, Integer::sum);
-        requireNonNull(roomIdsByKnown.get(true)).forEach(counter::applyAsInt);
-        return requireNonNull(roomIdsByKnown.get(false)).stream()
-                .map(roomId -> Map.entry(roomId, counter.applyAsInt(roomId)))
+        Map<RoomId, Integer> ranksByRoom = new LinkedHashMap<>();
+        invites.entrySet().stream()
+                .sorted(Comparator.comparing(entry -> !knownInvites.containsKey(entry.getKey())))
+                .forEachOrdered(entry -> ranksByRoom.put(
+                        entry.getKey(),
+                        countsByServer.merge(Identifiers.getServerName(entry.getValue().senderId), 1, Integer::sum)));
+        return ranksByRoom.entrySet().stream()
+                .filter(entry -> !knownInvites.containsKey(entry.getKey()))
                 .sorted(Map.Entry.comparingByValue())
                 .limit(Math.max(0, freeCount))
                 .map(Map.Entry::getKey)
