@@ -124,6 +124,14 @@ for (const [name, expectedChecks, actions, fields] of [
     addSteps(record, 1, 8500, actions);
   });
 }
+test("send_failed: a wiped server is catching up after an hour", { todo: "the allowance has no limit" }, async () => {
+  const { record } = createSplitRecord();
+  const send = { ...record.sends[3], sent_ms: 3_609_500, completed_ms: 3_619_500 };
+  makeUnconfirmed(send);
+  record.sends.push({ ...send, error: CATCHING_UP });
+  addSteps(record, 1, 8500, WIPE);
+  await assertFailedChecks(record, ["send_failed"]);
+});
 testRecord("a member's message is refused", ["send_refused"], ({ record }) => {
   record.sends.push({ ...record.sends[3], outcome: "refused" });
 });

@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.hostile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Networks and timings with which random runs once missed P4's bound. */
 class ForksOverSlowLinkTest {
@@ -51,7 +53,23 @@ class ForksOverSlowLinkTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 13, 45})
     void forksReachAServerWhoseOnlyNeighborIsHostile(int seed) {
+        assertForksPassHostileNeighbor(seed);
+    }
 
+    /** Stops at the first late seed. About one seed in seven is late, and which one depends on the timing. */
+    @Test
+    @ExpectedToFail("several copies of the forks share the link, and forks do not count as goodput")
+    void forksReachAServerWhoseOnlyNeighborIsHostileOnEverySeed() {
+        for (int seed = 1; seed <= 96; seed++) {
+            attackedRoomIds.clear();
+            int currentSeed = seed;
+            assertThatCode(() -> assertForksPassHostileNeighbor(currentSeed))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private void assertForksPassHostileNeighbor(int seed) {
         Simulation simulation = new Simulation(seed, 6);
 
         List<List<SimulatedServer>> sites =

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 only asks every member for an eager link, so that a query reaches it on several paths. */
 class HolderCountTest {
@@ -22,19 +24,38 @@ class HolderCountTest {
         fixture.startAttacks();
         EventId eventId = simulation.awaitResult(simulation.getUser(0).sendMessage(fixture.roomId));
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
-        assertThat(countHolders(eventId)).isEqualTo(5);
+        assertThat(countHolders(simulation, fixture.roomId, eventId)).isEqualTo(5);
 
         simulation.getNetwork().healNetwork();
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
-        assertThat(countHolders(eventId)).isEqualTo(6);
+        assertThat(countHolders(simulation, fixture.roomId, eventId)).isEqualTo(6);
     }
 
-    private int countHolders(EventId eventId) {
+    /** All 12 servers are honest, and hold the event before the cut. */
+    @Test
+    @ExpectedToFail("the query follows tree links that the cut has broken")
+    void countJustAfterACutIncludesTheWholeSide() {
+        for (long seed = 1; seed <= 8; seed++) {
+            Simulation honest = new Simulation(seed, 12);
+            honest.startServers();
+            RoomId roomId = honest.createRoom(honest.getServers());
+            EventId eventId = honest.awaitResult(honest.getUser(0).sendMessage(roomId));
+            honest.runFor(15_000);
+            honest.getNetwork()
+                    .cutGroups(honest.selectServers(0, 2, 4, 6, 8, 10), honest.selectServers(1, 3, 5, 7, 9, 11));
+
+            assertThat(countHolders(honest, roomId, eventId))
+                    .as("seed %d", seed)
+                    .isEqualTo(6);
+        }
+    }
+
+    private static int countHolders(Simulation simulation, RoomId roomId, EventId eventId) {
         CompletableFuture<Integer> count = new CompletableFuture<>();
         ServerProcess process = simulation.getServer(0).getProcess();
         process.runTask(() -> {
-            var _ = process.getNode().countHolders(fixture.roomId, eventId).thenAccept(count::complete);
+            var _ = process.getNode().countHolders(roomId, eventId).thenAccept(count::complete);
         });
         return simulation.awaitResult(count);
     }

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 joins a room that only the hostile server 1 claims to serve at first. */
 class HostileJoinSourceTest {
@@ -53,5 +54,13 @@ class HostileJoinSourceTest {
 
         assertThat(join).isNotDone();
         assertThat(send).isCompletedExceptionally();
+    }
+
+    @Test
+    @ExpectedToFail("a source that sends summaries but no events looks like a slow link")
+    void joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent() {
+        simulation.runUntil(join::isDone, 120_000, () -> "the join has no response");
+
+        assertThat(join).isCompletedExceptionally();
     }
 }

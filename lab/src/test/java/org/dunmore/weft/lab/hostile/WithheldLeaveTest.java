@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WithheldLeaveTest {
     private static final int LEAVING_INDEX = 3;
@@ -14,7 +15,23 @@ class WithheldLeaveTest {
     /** The leaving server reaches only the withholding one at first. Afterwards no member can dial it. */
     @Test
     void lastEventsReachHonestMembersAlthoughAHostileOneConfirmedThem() {
-        AttackFixture fixture = new AttackFixture(1, 4, List.of(new AttackFixture.Attacker(1, Behavior.WITHHOLD)));
+        assertLeaveArrives(List.of(1));
+    }
+
+    @Test
+    @ExpectedToFail("three receipts end the offers of a leave")
+    void lastEventsReachAnHonestMemberAlthoughThreeHostileOnesConfirmedThem() {
+        assertLeaveArrives(List.of(1, 4, 5));
+    }
+
+    /** Server 0 is honest. The leaving server reaches only {@code hostileIndexes} until the heal. */
+    private static void assertLeaveArrives(List<Integer> hostileIndexes) {
+        AttackFixture fixture = new AttackFixture(
+                1,
+                3 + hostileIndexes.size(),
+                hostileIndexes.stream()
+                        .map(index -> new AttackFixture.Attacker(index, Behavior.WITHHOLD))
+                        .toList());
         Simulation simulation = fixture.simulation;
         SimulatedServer leaving = simulation.getServer(LEAVING_INDEX);
         leaving.kill();
@@ -24,7 +41,13 @@ class WithheldLeaveTest {
         leaving.start();
         // Lets the sweep after the start finish, which would otherwise reach the members after the heal.
         simulation.runFor(20_000);
-        simulation.getNetwork().cutGroups(List.of(leaving), simulation.selectServers(0, 2));
+        simulation
+                .getNetwork()
+                .cutGroups(
+                        List.of(leaving),
+                        fixture.getHonestServers().stream()
+                                .filter(server -> !server.equals(leaving))
+                                .toList());
         fixture.startAttacks();
         simulation.runFor(10_000);
         EventId leave = simulation.awaitResult(simulation.getUser(LEAVING_INDEX).leaveRoom(fixture.roomId));

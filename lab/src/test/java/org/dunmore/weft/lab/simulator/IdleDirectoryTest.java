@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directory records reach every server after the connections that no room uses have closed. */
 class IdleDirectoryTest {
@@ -93,6 +95,16 @@ class IdleDirectoryTest {
         }
     }
 
+    /** The set-up joins each camp's room 20 s after all servers have started. About one seed in 40 fails. */
+    @Test
+    @ExpectedToFail("a metered or distant server learns of a new server only with the next digest of the directory")
+    void joinThroughANewServerSucceeds() {
+        for (long seed = 1; seed <= 1000; seed++) {
+            long currentSeed = seed;
+            assertThatCode(() -> startCamps(currentSeed)).as("seed %d", seed).doesNotThrowAnyException();
+        }
+    }
+
     /** The camp discards the revocation when it is passed on, so only a later comparison can bring it. */
     @Test
     void serverThatMissedARecordTakesItFromItsSeed() {
@@ -137,6 +149,12 @@ class IdleDirectoryTest {
      * never started.
      */
     private static Simulation createCamps(long seed) {
+        Simulation simulation = startCamps(seed);
+        simulation.runFor(IDLE_MILLIS);
+        return simulation;
+    }
+
+    private static Simulation startCamps(long seed) {
         int campCount = 2 + (int) (seed % 5);
         Simulation simulation = new Simulation(seed, CAMP_SIZE * campCount + 2);
         RandomGenerator random = simulation.getRandom();
@@ -157,7 +175,6 @@ class IdleDirectoryTest {
         started.forEach(SimulatedServer::start);
         simulation.runFor(20_000);
         camps.forEach(simulation::createRoom);
-        simulation.runFor(IDLE_MILLIS);
         return simulation;
     }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksDB;
 
 /** A loss of confirmed writes fails verification, which changes no file, and is recorded at the next start. */
@@ -64,6 +65,21 @@ class LogDamageTest {
             }
             assertLossIsReported(directory);
         }
+    }
+
+    @Test
+    @ExpectedToFail("without CONFIRMED, a truncated log looks like an interrupted write")
+    void truncatedLogFailsVerificationWithoutTheCommitMarker() throws IOException {
+        Path directory = root.resolve("data");
+        try (Database database = new Database(directory)) {
+            writeValues(database, 1500);
+        }
+        Path logFile = listLogs(directory).getLast();
+        Files.write(logFile, Arrays.copyOf(Files.readAllBytes(logFile), (int) Files.size(logFile) / 2));
+        Files.delete(directory.resolve(CommitMarker.FILE_NAME));
+
+        assertThatThrownBy(() -> Database.openForVerification(directory).close())
+                .hasMessageContaining("confirmed writes");
     }
 
     @Test

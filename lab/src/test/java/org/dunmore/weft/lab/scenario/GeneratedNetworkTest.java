@@ -1,0 +1,65 @@
+package org.dunmore.weft.lab.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.dunmore.weft.lab.scenario.ScenarioGenerator.Feature;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Generated networks that miss a promise or a guard. {@code ./weft scenario sweep} runs any number of all sizes. */
+class GeneratedNetworkTest {
+    private static final int MAX_SERVER_COUNT = 24;
+
+    /** Runs the first small network with each feature, and stops at the first miss. */
+    @Test
+    @ExpectedToFail("heals exceed their permitted bytes, and live messages wait behind a gap")
+    void smallNetworksHealWithinTheirTargetsAndGuards() {
+        for (Feature feature :
+                List.of(Feature.KILL, Feature.NO_LABELS, Feature.NAT, Feature.HOSTILE, Feature.CHANGE_IN_HEAL)) {
+            SweepResult result = SweepResult.simulateNetwork(findSmallNetwork(feature));
+
+            assertThat(result.listMisses()).as(result.formatLine()).isEmpty();
+        }
+    }
+
+    /** Two of 43 servers flood the others with requests, across a link of 0.52 Mbit/s. */
+    @Test
+    @ExpectedToFail("each server answers a flood until it has detected it, and nothing bounds their sum on a link")
+    void healsDespiteRequestFloodsOnAThinLink() {
+        assertHealsInTime(20605);
+    }
+
+    /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s. */
+    @Test
+    @ExpectedToFail("each room and server starts its own trials, and nothing bounds their sum on a link")
+    void healsWhileManyServersRequestTheSameGap() {
+        assertHealsInTime(20655);
+    }
+
+    /** P4's bound is 60 s in these networks, so a longer timeout would only cost time. */
+    private static void assertHealsInTime(long seed) {
+        JsonNode source = new ScenarioGenerator(seed).getScenario().source();
+        ScenarioOptions.listSteps(source, "await_convergence").forEach(step -> step.put("timeout_s", 60));
+        SimulatedRun run = new SimulatedRun(
+                ScenarioParser.parseScenario(source.toString()),
+                new SimulatedRun.Options(1, SweepResult.BODIES_PER_EVENT, 1, false));
+
+        assertThat(run.runScenario().get("failure")).isNull();
+    }
+
+    /** Attacks are slow to simulate, so only the network for {@code HOSTILE} has them, and no fork flood. */
+    private static ScenarioGenerator findSmallNetwork(Feature feature) {
+        return LongStream.iterate(1, seed -> seed + 1)
+                .mapToObj(ScenarioGenerator::new)
+                .filter(candidate -> candidate.getFeatures().contains(feature)
+                        && candidate.getFeatures().contains(Feature.HOSTILE) == (feature == Feature.HOSTILE)
+                        && candidate.getScenario().cluster().serverCount <= MAX_SERVER_COUNT)
+                .filter(candidate -> candidate.getScenario().cluster().hostileBehaviors.values().stream()
+                        .noneMatch(behavior -> behavior.endsWith("fork_flood")))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,82 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A server does not learn of a room, a removal or a server although a peer that it can reach knows of it. */
+class UnreportedRoomTest {
+    @Test
+    @ExpectedToFail("RoomLister lists a room only to a server that is joined or has a removal in the state")
+    void wipedServerRecoversARoomInWhichResolutionDroppedItsJoin() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        Simulation simulation = fixture.simulation();
+        fixture.splitNetwork(0);
+        fixture.setJoinRule("invite");
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(1)));
+        EventId eventId = fixture.sendMessage(2);
+        fixture.awaitEvent(1, eventId);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        assertThat(fixture.getServer(2).isJoined(fixture.roomId())).isFalse();
+
+        fixture.restartServer(2, SimulatedServer::wipeDisk);
+
+        fixture.awaitEvent(2, eventId);
+    }
+
+    /** Server 1 receives the join rule in one pack with a later message, and is then the only member in contact. */
+    @Test
+    @ExpectedToFail("the member has the signature only on a later event, which a removed server may not read")
+    void serverLearnsOfItsDroppedJoinFromAMemberThatLacksTheSignature() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
+        Simulation simulation = fixture.simulation();
+        fixture.splitNetwork(0);
+        SimulatedUser creator = fixture.getUser(0);
+        simulation.awaitResult(creator.sendEvents(
+                fixture.roomId(),
+                List.of(
+                        creator.createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"invite\"}"),
+                        creator.createBody(EventTypes.MESSAGE, null, "{\"body\":\"later\"}"))));
+        simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(1)));
+        fixture.awaitConvergence(1, 2);
+        fixture.getNetwork().healNetwork();
+        fixture.splitNetwork(2);
+        fixture.awaitConvergence(0, 1);
+        fixture.getServer(0).kill();
+
+        fixture.getNetwork().healNetwork();
+
+        simulation.runUntil(
+                () -> !fixture.getServer(2).isJoined(fixture.roomId()),
+                10 * Simulation.CONVERGENCE_MILLIS,
+                () -> "server 2 regards itself as joined");
+    }
+
+    @Test
+    @ExpectedToFail("without seeds, a wiped server takes itself for a new one until a peer dials it")
+    void wipedServerWithoutSeedsAnswersOnlyWithItsRooms() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getServer(0).setSeeds(simulation.selectServers(1));
+        simulation.getServer(1).setSeeds(List.of());
+        simulation.getServer(0).setMetered(true);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.getServer(1).kill();
+        simulation.runFor(600_000);
+        fixture.getServer(1).wipeDisk();
+        fixture.getServer(1).start();
+
+        simulation.runUntil(
+                () -> fixture.getServer(1).getNode().getRecovery().isReady(null),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "server 1 still waits");
+
+        assertThat(fixture.getServer(1).findRoom(fixture.roomId()))
+                .as("the room at the first answer")
+                .isNotNull();
+    }
+}

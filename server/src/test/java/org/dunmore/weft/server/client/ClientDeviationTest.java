@@ -1,0 +1,74 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.server.config.ServerConfig;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Known wrong answers of the client API. */
+class ClientDeviationTest {
+    private final ApiFixture server = new ApiFixture("camp.test");
+    private final ApiFixture.User amal = server.registerUser("amal");
+    private final ApiFixture.User bo = server.registerUser("bo");
+    private final String roomId = amal.createRoom("{'preset':'public_chat'}");
+    private final String roomPath = "/rooms/" + roomId;
+
+    /** The device ID is a secret of the user's own client, which tells it from the guesser at the same address. */
+    @Test
+    @ExpectedToFail("failed logins are limited for each user and address")
+    void knownDeviceLogsInDespiteFailedLoginsFromItsAddress() {
+        String password = "correct horse";
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("cleo", password))
+                .join();
+        String deviceId = server.logIn("cleo", password).getString("device_id");
+        server.restartServer(ServerConfig.Registration.CLOSED, true);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            server.logIn("cleo", "wrong").assertError(403, "M_FORBIDDEN");
+        }
+
+        server.getAnonymousUser()
+                .post(
+                        "/login",
+                        "{'type':'m.login.password','user':'cleo','password':'%s','device_id':'%s'}"
+                                .formatted(password, deviceId))
+                .assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("unread counts ignore the rule .m.rule.suppress_notices")
+    void noticeIsNoNotification() {
+        assertThat(getUnreadCounts("{'msgtype':'m.notice','body':'text'}")
+                        .required("notification_count")
+                        .asInt())
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail("unread counts have no highlight_count")
+    void mentionIsAHighlight() {
+        String content = "{'msgtype':'m.text','body':'text','m.mentions':{'user_ids':['" + bo.id + "']}}";
+
+        assertThat(getUnreadCounts(content).path("highlight_count").asInt(0)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("/holders does not apply the history visibility")
+    void holdersDoNotConfirmTheIdOfAHiddenEvent() {
+        amal.put(roomPath + "/state/m.room.history_visibility", "{'history_visibility':'joined'}")
+                .assertOk();
+        String eventId = amal.sendText(roomId, "hidden").getString("event_id");
+        bo.joinRoom(roomId);
+        bo.get(roomPath + "/event/" + eventId).assertError(404, "M_NOT_FOUND");
+
+        bo.get("/_weft/client/v1" + roomPath + "/holders/" + eventId).assertError(404, "M_NOT_FOUND");
+    }
+
+    /** Returns the counts of a member for whom a message with {@code content} is the only unread one. */
+    private JsonNode getUnreadCounts(String content) {
+        bo.joinRoom(roomId);
+        amal.put(roomPath + "/send/m.room.message/1", content).assertOk();
+        return bo.get("/sync").assertOk().at("/rooms/join").required(roomId).required("unread_notifications");
+    }
+}
