@@ -44,7 +44,8 @@ final class EarlierJoins {
         // The client stopped at whichever removal of that join won at the time, so at the first one or later.
         int joinPosition = departure == null
                 ? -1
-                : requireNonNull(departure.getReplacedEvent()).getPosition();
+                : Memberships.findFirstJoin(requireNonNull(departure.getReplacedEvent()))
+                        .getPosition();
         int resumePosition = 0;
         for (int index = graph.getCommittedEventCount() - 1;
                 version.length() > 0 && index >= 0 && graph.getEvent(index).getPosition() > joinPosition;
