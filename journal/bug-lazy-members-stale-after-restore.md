@@ -24,6 +24,7 @@ Clearing this mode when a recovery ends was considered. The server cannot know t
 ## Tests
 
 `ResumedClientPropertyTest` runs random splits, restores, wipes, leaves and rejoins against gapless, lazy, `state_after` and deduplicating clients. `ResumedClientTest` has the single cases.
+A run of 1,500 seeds found two more cases: a concurrent removal, or a profile change, moved the end of the earlier join past redactions that the client lacked.
 `SyncClient` now keeps its state across a rejoin, in all tests.
 
 ## Cost

@@ -10,6 +10,7 @@ import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ServerConfig.Registration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrationTest {
     private final ApiFixture server = new ApiFixture("a.test");
@@ -123,6 +124,18 @@ class RegistrationTest {
         server.restartServer();
 
         anonymous.get("/register/available?username=bo").assertError(400, "M_USER_IN_USE");
+    }
+
+    @Test
+    @ExpectedToFail("a wiped server that reaches nobody cannot know that the user ID had an account")
+    void accountOfAWipedServerGetsNoRoomOfAnEarlierHolder() {
+        String roomId = server.registerUser("doctor").createRoom("{}");
+        ApiFixture wiped = new ApiFixture("a.test");
+        User stranger = wiped.registerUser("doctor");
+
+        wiped.pullFrom(server, roomId);
+
+        assertThat(stranger.get("/rooms/" + roomId + "/state").status()).isNotEqualTo(200);
     }
 
     private static String createTokenRequest(String name, String token) {
