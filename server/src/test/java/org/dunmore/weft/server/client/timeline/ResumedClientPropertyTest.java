@@ -26,7 +26,8 @@ class ResumedClientPropertyTest extends TwoServerRoom {
     private final List<MemoryStore> backups = new ArrayList<>(List.of(new MemoryStore()));
 
     static IntStream listSeeds() {
-        return IntStream.range(0, SEED_COUNT);
+        // In these two, a concurrent removal and a profile change move the end of the join at which a client stopped.
+        return IntStream.concat(IntStream.of(243, 454), IntStream.range(0, SEED_COUNT));
     }
 
     @ParameterizedTest

@@ -21,7 +21,7 @@ final class SyncClient {
     int limitedCount;
     int compressedCount;
 
-    /** Like matrix-js-sdk, which drops a timeline event whose ID it holds. */
+    /** Like matrix-js-sdk, which drops a timeline event whose ID it holds, but applies every redaction. */
     boolean ignoresKnownEvents;
 
     /** The room's part of the last response that had one. */
@@ -91,7 +91,7 @@ final class SyncClient {
         room.at("/state/events").forEach(this::applyState);
         room.at("/state_after/events").forEach(this::applyState);
         for (JsonNode event : room.at("/timeline/events")) {
-            if (!knownIds.add(event.get("event_id")) && ignoresKnownEvents) {
+            if (!knownIds.add(event.get("event_id")) && ignoresKnownEvents && !event.has("redacts")) {
                 continue;
             }
             timeline.add(event);
