@@ -4,7 +4,7 @@ import { appendToList } from "./collections.js";
 import { computeErasureNoticeId } from "./decode-renderings.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
-import { hasRedactLevel, Revocations } from "./revocations.js";
+import { hasRedactionEventLevel, hasRedactLevel, Revocations } from "./revocations.js";
 import { includesEvent } from "./state-graph.js";
 
 /** @typedef {import("./room.js").Room} Room */
@@ -149,9 +149,11 @@ class RedactionRule {
   #keptPower(redaction) {
     const { room, sender } = redaction;
     const lacksRedaction = (/** @type {StateEvent} */ event) => !this.possible.revocations.isInPast(redaction, event);
+    const levelsEvent = this.#getLineage(POWER_LEVELS, "").find(lacksRedaction);
     return (
       this.#getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" &&
-      hasRedactLevel(room, this.#getLineage(POWER_LEVELS, "").find(lacksRedaction), sender)
+      hasRedactLevel(room, levelsEvent, sender) &&
+      hasRedactionEventLevel(room, levelsEvent, sender)
     );
   }
 }

@@ -20,6 +20,13 @@ export function hasRedactLevel(room, levelsEvent, userId) {
   return getUserLevel(room, levelsEvent, userId) >= (levelsEvent?.content.redact ?? 50);
 }
 
+/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
+export function hasRedactionEventLevel(room, levelsEvent, userId) {
+  const content = levelsEvent?.content;
+  const requiredLevel = content?.events?.["m.room.redaction"] ?? content?.events_default ?? 0;
+  return getUserLevel(room, levelsEvent, userId) >= requiredLevel;
+}
+
 /** @param {StateEvent} event */
 function isRemoval({ type, content, replaced }) {
   const endsMembership = content.membership === "leave" && ["join", "invite"].includes(replaced?.content.membership);
@@ -61,9 +68,10 @@ export class Revocations {
   /** The revocations of its sender that are concurrent with `redaction`. @param {RoomEvent} redaction */
   listForRedaction(redaction) {
     const { room, sender } = redaction;
-    return this.#listRevocations(
-      sender,
-      (levels) => hasRedactLevel(room, levels.replaced, sender) && !hasRedactLevel(room, levels, sender),
+    return this.#listRevocations(sender, (levels) =>
+      [hasRedactLevel, hasRedactionEventLevel].some(
+        (hasLevel) => hasLevel(room, levels.replaced, sender) && !hasLevel(room, levels, sender),
+      ),
     ).filter((event) => !includesEvent(redaction.frontierAfter, event) && !this.isInPast(redaction, event));
   }
 

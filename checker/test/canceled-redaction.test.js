@@ -51,6 +51,12 @@ for (const [name, expectedCount, addRevocation, addLaterEvents] of [
     demoteModerator,
     (builder, { redaction }) => setLevels(builder, CREATOR, {}, { cites: [redaction] }),
   ],
+  ...[{ events_default: 75 }, { events: { "m.room.redaction": 75 } }].map((levels) => [
+    `a concurrent ${JSON.stringify(levels)} and its reversal`,
+    0,
+    (builder) => builder.addState(CREATOR, "m.room.power_levels", "", { users: LEVELS, ...levels }),
+    (builder) => setLevels(builder, CREATOR, {}),
+  ]),
   ["a seal and its lift", 0, (builder) => setSeal(builder, true), (builder) => setSeal(builder, false)],
   ["two kicks", 0, kickModerator, (builder) => builder.addMember(ADMINISTRATOR, ATTACKER, "leave", { cites: [] })],
   [

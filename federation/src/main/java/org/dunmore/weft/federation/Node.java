@@ -49,6 +49,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomComparison;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -100,6 +101,7 @@ public final class Node implements Protocol, RoomGateway {
     private final RemovalSearch removalSearch;
     private final RoomComparison roomComparison;
     private final RoomRecovery recovery;
+    private final IncompleteTransfers transfers;
     private final Bundles bundles;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
@@ -144,6 +146,7 @@ public final class Node implements Protocol, RoomGateway {
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
         roomComparison = new RoomComparison(context, peers, replicator);
+        transfers = new IncompleteTransfers(context, peers, replicator);
         bundles = new Bundles(
                 context,
                 peers.getDirectory(),
@@ -151,6 +154,7 @@ public final class Node implements Protocol, RoomGateway {
                 inviteInbox,
                 memberEvents,
                 recovery,
+                transfers,
                 () -> requireNonNull(eraser));
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
@@ -193,7 +197,7 @@ public final class Node implements Protocol, RoomGateway {
 
     /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
     public Eraser startEraser(Function<Room, RoomView> views) {
-        eraser = new Eraser(context, this, outbox, views, peers::isStorageAvailable);
+        eraser = new Eraser(context, this, outbox, transfers, views, peers::isStorageAvailable);
         return eraser;
     }
 
@@ -484,7 +488,7 @@ public final class Node implements Protocol, RoomGateway {
                 }
                 case Message.Heads heads -> {
                     originProbes.handleHeads(connection, heads);
-                    return replicator.handleMessage(connection, heads);
+                    return transfers.handleHeads(connection, heads) + replicator.handleMessage(connection, heads);
                 }
                 case RecoveryMessage recoveryMessage -> {
                     return recovery.handleMessage(connection, recoveryMessage);

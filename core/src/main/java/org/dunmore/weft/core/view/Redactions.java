@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventBody;
@@ -170,11 +171,12 @@ public final class Redactions {
     private boolean precedesLossOfPower(StoredEvent redaction) {
         String sender = redaction.getSender();
         StateEvent member = revocations.findNewestNonDescendant(redaction, EventTypes.MEMBER, sender);
+        PowerLevels levels = room.getStateGraph()
+                .getPowerLevels(revocations.findNewestNonDescendant(redaction, EventTypes.POWER_LEVELS, ""));
         return member != null
                 && member.getMembership() == Membership.JOIN
-                && room.getStateGraph()
-                        .getPowerLevels(revocations.findNewestNonDescendant(redaction, EventTypes.POWER_LEVELS, ""))
-                        .permitsRedaction(sender);
+                && levels.permitsRedaction(sender)
+                && levels.permitsRedactionEvent(sender);
     }
 
     private static ByteWriter startKey(Room room, EventId targetId) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the <em>revocations</em> of an event's sender that are concurrent with the event, whether or not they won in state
  * resolution (docs/history.md). A revocation is an accepted state event that bans the user, ends the user's join or invite,
- * or lowers the user's level. For a redaction, only a change of the levels that removes the redact level counts.
+ * or lowers the user's level. For a redaction, only a change of the levels that removes the redact level, or the level for sending it, counts.
  *
  * <p>The index is derived from the state graph at the first query, and is not stored.
  */
@@ -141,7 +141,8 @@ public final class RightRevocations {
         PowerLevels before = room.getStateGraph().getPowerLevels(levelsEvent.getReplacedEvent());
         PowerLevels after = room.getStateGraph().getPowerLevels(levelsEvent);
         return isRedaction
-                ? before.permitsRedaction(userId) && !after.permitsRedaction(userId)
+                ? (before.permitsRedaction(userId) && !after.permitsRedaction(userId))
+                        || (before.permitsRedactionEvent(userId) && !after.permitsRedactionEvent(userId))
                 : after.getUserLevel(userId) < before.getUserLevel(userId);
     }
 

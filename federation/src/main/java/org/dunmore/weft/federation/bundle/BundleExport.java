@@ -30,7 +30,13 @@ public final class BundleExport {
     private final ArrayDeque<BundleRecord> records = new ArrayDeque<>();
     private final ArrayDeque<RoomReplica> unexaminedRooms;
     private final SequencedMap<RoomId, OfflinePackExport> rooms = new LinkedHashMap<>();
+
+    /** The rooms that the recipient has left, if it has ever reported a loss. It may not read their later erasure events. */
+    private final ArrayDeque<RoomId> proofRoomIds = new ArrayDeque<>();
+
     private final int inviteCount;
+    private final boolean recipientHadLoss;
+    private int proofCursor;
     private @Nullable OfflinePackExport currentRoom;
     private boolean headerWritten;
     private boolean roomsListed;
@@ -50,6 +56,7 @@ public final class BundleExport {
             records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_REQUEST, ownLossId));
         }
         Long recipientLossId = bundles.recoveryRequests.findLossId(serverName);
+        recipientHadLoss = recipientLossId != null;
         if (recipientLossId != null) {
             records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_RESPONSE, recipientLossId));
         }
@@ -107,6 +114,8 @@ public final class BundleExport {
             Map.Entry<RoomId, OfflinePackExport> next = rooms.pollFirstEntry();
             currentRoom = next.getValue();
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
+        } else if (!proofRoomIds.isEmpty()) {
+            addProofPage();
         } else {
             ended = true;
             // The requests follow the rooms, because the answer depends on the recipient's removal.
@@ -119,7 +128,21 @@ public final class BundleExport {
         }
     }
 
+    private void addProofPage() {
+        Message.ProofList page = bundles.eraser.get().readProofPage(proofRoomIds.element(), serverName, proofCursor);
+        if (!page.proofs().isEmpty()) {
+            records.add(BundleRecord.fromMessage(page));
+        }
+        proofCursor = page.nextCursor();
+        if (proofCursor == 0) {
+            proofRoomIds.remove();
+        }
+    }
+
     private void examineRoom(RoomReplica replica) {
+        if (recipientHadLoss && !replica.isMember(serverName)) {
+            proofRoomIds.add(replica.getRoom().getId());
+        }
         OfflinePackExport export = wholeHistory
                 ? OfflinePackExport.openExport(replica, serverName, List.of(), new int[0])
                 : bundles.holdings.openExport(replica, serverName);

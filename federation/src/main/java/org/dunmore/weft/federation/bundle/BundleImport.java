@@ -237,12 +237,14 @@ public final class BundleImport {
                         writer, bundles.eraser.get().answerRequest(writer, request, this::holdsPowerEvents));
             }
             case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
+            case Message.ProofList page -> bundles.eraser.get().applyProofPage(page);
             case Message.Heads heads -> {
                 finishRoom();
                 if (!unreadRoomIds.remove(heads.roomId())) {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
+                bundles.transfers.recordBundleHeads(writer, heads);
             }
             default -> {}
         }

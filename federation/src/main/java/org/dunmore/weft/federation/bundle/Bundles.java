@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
@@ -29,6 +30,7 @@ public final class Bundles {
     final ErasureReceipts erasureReceipts;
     final RoomRecovery recovery;
     final RecoveryRequests recoveryRequests;
+    final IncompleteTransfers transfers;
     private final InviteInbox inbox;
 
     public Bundles(
@@ -38,6 +40,7 @@ public final class Bundles {
             InviteInbox inbox,
             MemberEventDelivery memberEvents,
             RoomRecovery recovery,
+            IncompleteTransfers transfers,
             Supplier<Eraser> eraser) {
         this.context = context;
         this.directory = directory;
@@ -46,6 +49,7 @@ public final class Bundles {
         this.memberEvents = memberEvents;
         this.eraser = eraser;
         this.recovery = recovery;
+        this.transfers = transfers;
         recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());

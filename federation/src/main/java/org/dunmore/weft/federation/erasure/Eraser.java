@@ -12,6 +12,7 @@ import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
@@ -22,9 +23,11 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.erasure.ProofPublisher.Timing;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
+import org.dunmore.weft.federation.wire.Message.ProofList;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +42,13 @@ public final class Eraser {
      */
     private static final int REPUBLICATION_DELAY_MILLIS = 20_000;
 
+    /** How long a peer's mere claim of a backlog can postpone the publication of a proof that already exists. */
+    private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
+
     private final NodeContext context;
     private final RoomGateway gateway;
     private final Function<Room, RoomView> views;
+    private final ConfirmationGate gate;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
@@ -56,11 +63,13 @@ public final class Eraser {
             NodeContext context,
             RoomGateway gateway,
             Outbox outbox,
+            IncompleteTransfers transfers,
             Function<Room, RoomView> views,
             BooleanSupplier storageAvailable) {
         this.context = context;
         this.gateway = gateway;
         this.views = views;
+        gate = new ConfirmationGate(context.scheduler(), gateway.getRecovery(), transfers);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
                 context,
@@ -68,6 +77,7 @@ public final class Eraser {
                 jobs,
                 Table.UNCONFIRMED_REDACTIONS,
                 CONFIRMATION_DELAY_MILLIS,
+                gate::permitsConfirmation,
                 this::evaluateRedaction);
         TopLevelServers topLevelServers = new TopLevelServers();
         requests = new ProofRequests(context, outbox, topLevelServers, new AnswerListener());
@@ -78,11 +88,14 @@ public final class Eraser {
                 Table.UNPUBLISHED_PROOFS,
                 REPUBLICATION_DELAY_MILLIS / 2
                         + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS),
+                this::permitsRepublication,
                 (_, erased) -> new ProofPublisher.Request(
                         erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null));
-        signer = new ProofSigner(context, gateway, outbox, views, topLevelServers, republisher);
-        context.rooms()
-                .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
+        signer = new ProofSigner(context, gate, outbox, views, topLevelServers, republisher);
+        context.rooms().addTypeListener(EventTypes.REDACTION, (room, event) -> {
+            transfers.recordSender(room, event);
+            confirmer.addEntry(room, event.getPosition());
+        });
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
         proofRecovery = new ProofRecovery(context, gateway.getRecovery(), outbox, topLevelServers, republisher);
@@ -115,6 +128,16 @@ public final class Eraser {
         return proofRecovery.handleRequest(connection, request);
     }
 
+    /** Returns the stored proofs of the events of {@code originName} from the position {@code cursor} on. */
+    public ProofList readProofPage(RoomId roomId, String originName, int cursor) {
+        return proofRecovery.readPage(roomId, originName, cursor);
+    }
+
+    /** Erases the stored targets of {@code page}, up to its first invalid proof. */
+    public void applyProofPage(ProofList page) {
+        proofRecovery.applyPage(page);
+    }
+
     /** Returns the requests that {@code originName} has not answered. After a start, all are known once {@link #isIdle}. */
     public List<ErasureRequest> listRequests(String originName) {
         return requests.listRequests(originName);
@@ -141,6 +164,14 @@ public final class Eraser {
         });
     }
 
+    /** The missing events may include an erasure event with the same proof. */
+    private boolean permitsRepublication(Room room, long delayEndMillis) {
+        return !gateway.getRecovery().isRecovering(room.getId())
+                && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
+                        || (context.scheduler().getNow() - delayEndMillis >= MAX_BACKLOG_WAIT_MILLIS
+                                && gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE));
+    }
+
     private ProofPublisher.@Nullable Request evaluateRedaction(Room room, StoredEvent redaction) {
         Redactions redactions = views.apply(room).getRedactions();
         StoredEvent target = redactions.findTarget(redaction);
@@ -163,6 +194,13 @@ public final class Eraser {
         if (effect == Redactions.Effect.SUPPRESSED) {
             requests.cancelRequest(room, redaction.getPosition(), target);
             return new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
+        }
+        if (!Redactions.isByAuthor(redaction, target)
+                && (ownTarget
+                        || !room.getServers()
+                                .isJoined(
+                                        room.getOrigin(target).getCertificate().name()))) {
+            gate.transfers().requireSenderHeads(room, redaction.getPosition());
         }
         if (!ownTarget) {
             return new ProofPublisher.Request(
@@ -188,8 +226,7 @@ public final class Eraser {
             StoredEvent target = requireNonNull(redactions.findTarget(redaction));
             return redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED
                     && !redactions.isContested(redaction, target)
-                    && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
-                            || gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE);
+                    && gate.isComplete(room);
         }
 
         @Override

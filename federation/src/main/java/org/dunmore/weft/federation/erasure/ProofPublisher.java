@@ -27,16 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class ProofPublisher {
     private static final long POLL_MILLIS = 1000;
 
-    /** How long a peer's mere claim of a backlog can postpone a proof. */
-    private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
-
     /** The stored value of an entry whose last evaluation gave {@link Timing#AFTER_STATE_CHANGE}. Others have none. */
     private static final byte[] SUSPENDED_VALUE = {1};
 
     /** When a proof may be published. */
     enum Timing {
         NOW,
-        /** After the publisher's delay, once the room has recovered and caught up, if the policy still asks for it then. */
+        /** After the publisher's delay, once its {@link Gate} is open, if the policy still asks for it then. */
         AFTER_DELAY,
         /** Not in the room's current state. */
         AFTER_STATE_CHANGE
@@ -57,11 +54,17 @@ final class ProofPublisher {
         Request evaluateEntry(Room room, StoredEvent entry);
     }
 
+    /** Decides whether the entries of a room whose delay has ended must wait longer. */
+    interface Gate {
+        boolean isOpen(Room room, long delayEndMillis);
+    }
+
     private final NodeContext context;
     private final RoomGateway gateway;
     private final BackgroundJobs jobs;
     private final Table table;
     private final long delayMillis;
+    private final Gate gate;
     private final Policy policy;
     private final Alarm pollAlarm;
     private final Map<Origin, OriginQueue> queues = new LinkedHashMap<>();
@@ -72,12 +75,14 @@ final class ProofPublisher {
             BackgroundJobs jobs,
             Table table,
             long delayMillis,
+            Gate gate,
             Policy policy) {
         this.context = context;
         this.gateway = gateway;
         this.jobs = jobs;
         this.table = table;
         this.delayMillis = delayMillis;
+        this.gate = gate;
         this.policy = policy;
         pollAlarm = new Alarm(context.scheduler(), this::pollQueues);
         context.store().scanPrefix(table.createKey(), (key, _) -> {
@@ -255,12 +260,7 @@ final class ProofPublisher {
         }
 
         private boolean hasDelayEnded() {
-            long overdueMillis = context.scheduler().getNow() - delayEndMillis;
-            return overdueMillis >= 0
-                    && !gateway.getRecovery().isRecovering(room.getId())
-                    && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
-                            || (overdueMillis >= MAX_BACKLOG_WAIT_MILLIS
-                                    && gateway.getCatchUpState() == RoomGateway.CatchUpState.NONE));
+            return context.scheduler().getNow() >= delayEndMillis && gate.isOpen(room, delayEndMillis);
         }
 
         private ErasureProof obtainProof(StoredEvent target) {

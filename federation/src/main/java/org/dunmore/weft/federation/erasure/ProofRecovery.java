@@ -14,6 +14,7 @@ import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -87,8 +88,16 @@ final class ProofRecovery {
 
     /** Sends the peer a page of the stored proofs of its own events, and returns the cost. */
     long handleRequest(Connection connection, ProofListRequest request) {
+        ProofList page = readPage(request.roomId(), connection.getPeer().getName(), request.cursor());
+        connection.sendMessage(page);
         Room room = context.rooms().findRoom(request.roomId());
-        String originName = connection.getPeer().getName();
+        int endPosition = page.nextCursor() > 0 || room == null ? page.nextCursor() : room.getLength();
+        return REQUEST_COST
+                + Math.clamp((long) endPosition - request.cursor(), 0, MAX_ROWS_PER_PAGE) / ROWS_PER_COST_UNIT;
+    }
+
+    ProofList readPage(RoomId roomId, String originName, int cursor) {
+        Room room = context.rooms().findRoom(roomId);
         int endPosition = room == null
                 ? 0
                 : streamBranches(room, originName)
@@ -97,10 +106,10 @@ final class ProofRecovery {
                                 .orElse(-1)
                         + 1;
         List<ProofEntry> proofs = new ArrayList<>();
-        int position = request.cursor();
+        int position = cursor;
         while (room != null
                 && position < endPosition
-                && position - request.cursor() < MAX_ROWS_PER_PAGE
+                && position - cursor < MAX_ROWS_PER_PAGE
                 && proofs.size() < ErasureEvents.MAX_PROOFS) {
             StoredEvent event = room.getEvent(position++);
             ErasureProof proof = isEventOf(room, event, originName) ? event.getErasureProof() : null;
@@ -108,13 +117,32 @@ final class ProofRecovery {
                 proofs.add(new ProofEntry(event.getId(), proof));
             }
         }
-        connection.sendMessage(new ProofList(
-                request.roomId(),
-                request.cursor(),
-                !recovery.isRecovering(request.roomId()),
-                proofs,
-                position < endPosition ? position : 0));
-        return REQUEST_COST + (position - request.cursor()) / ROWS_PER_COST_UNIT;
+        return new ProofList(
+                roomId, cursor, !recovery.isRecovering(roomId), proofs, position < endPosition ? position : 0);
+    }
+
+    /** Returns false if {@code page} has an invalid proof. */
+    boolean applyPage(ProofList page) {
+        Room room = context.rooms().findRoom(page.roomId());
+        return room == null
+                || page.proofs().stream().allMatch(entry -> applyProof(room, entry.targetId(), entry.proof()));
+    }
+
+    /** Returns false if {@code proof} is invalid. */
+    private boolean applyProof(Room room, EventId targetId, ErasureProof proof) {
+        int position = room.findPosition(targetId);
+        StoredEvent target = position < 0 ? null : room.getEvent(position);
+        if (target == null || target.getErasureProof() != null) {
+            return true;
+        }
+        boolean valid = target.isErasable()
+                && target.hasVerifiableRemnant()
+                && proof.isValidFor(targetId, room.getOrigin(target).getCertificate(), context.trustRoot());
+        if (valid) {
+            room.eraseContent(position, proof);
+            republisher.addEntry(room, position);
+        }
+        return valid;
     }
 
     private void detectLoss() {
@@ -189,6 +217,10 @@ final class ProofRecovery {
                     .filter(name -> topLevelServers.includesServer(room, name))
                     .forEach(requiredSourceNames::add);
             if (requiredSourceNames.isEmpty()) {
+                // The requester has left since, and any member holds the proofs that it published.
+                requiredSourceNames.addAll(sourceNames);
+            }
+            if (requiredSourceNames.isEmpty()) {
                 deleteMark(room);
                 return;
             }
@@ -213,23 +245,6 @@ final class ProofRecovery {
         void finishSearch() {
             deliveries.values().forEach(outbox::cancelDelivery);
             deliveries.clear();
-        }
-
-        /** Returns false if {@code proof} is invalid. */
-        boolean applyProof(EventId targetId, ErasureProof proof) {
-            int position = room.findPosition(targetId);
-            StoredEvent target = position < 0 ? null : room.getEvent(position);
-            if (target == null || target.getErasureProof() != null) {
-                return true;
-            }
-            boolean valid = target.isErasable()
-                    && target.hasVerifiableRemnant()
-                    && proof.isValidFor(targetId, room.getOrigin(target).getCertificate(), context.trustRoot());
-            if (valid) {
-                room.eraseContent(position, proof);
-                republisher.addEntry(room, position);
-            }
-            return valid;
         }
     }
 
@@ -262,9 +277,7 @@ final class ProofRecovery {
             if (!(answer instanceof ProofList page) || page.cursor() != cursor || !page.settled()) {
                 return false;
             }
-            boolean valid =
-                    page.proofs().stream().allMatch(entry -> search.applyProof(entry.targetId(), entry.proof()));
-            if (valid && page.nextCursor() > cursor && remainingPageCount > 0) {
+            if (applyPage(page) && page.nextCursor() > cursor && remainingPageCount > 0) {
                 search.requestPage(sourceName, page.nextCursor(), remainingPageCount - 1);
             } else {
                 search.finishSource(sourceName);

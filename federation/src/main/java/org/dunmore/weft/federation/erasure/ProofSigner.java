@@ -11,7 +11,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.OfferDelivery;
 import org.dunmore.weft.federation.gateway.Outbox;
@@ -32,7 +31,7 @@ final class ProofSigner {
     private record Requester(Room room, String serverName) {}
 
     private final NodeContext context;
-    private final RoomGateway gateway;
+    private final ConfirmationGate gate;
     private final Outbox outbox;
     private final Function<Room, RoomView> views;
     private final TopLevelServers topLevelServers;
@@ -41,13 +40,13 @@ final class ProofSigner {
 
     ProofSigner(
             NodeContext context,
-            RoomGateway gateway,
+            ConfirmationGate gate,
             Outbox outbox,
             Function<Room, RoomView> views,
             TopLevelServers topLevelServers,
             ProofPublisher republisher) {
         this.context = context;
-        this.gateway = gateway;
+        this.gate = gate;
         this.outbox = outbox;
         this.views = views;
         this.topLevelServers = topLevelServers;
@@ -98,9 +97,8 @@ final class ProofSigner {
         if (!maySign(room, target) || target.getErasureProof() != null) {
             return true;
         }
-        // A member receives the redaction, or its own removal. A restored server may have lost a demotion.
-        if (room.getServers().isJoined(context.getServerName())
-                || gateway.getRecovery().isRecovering(room.getId())) {
+        // A member receives the redaction, or its own removal. Missing events may include a demotion.
+        if (room.getServers().isJoined(context.getServerName()) || !gate.isComplete(room)) {
             return false;
         }
         if (!topLevelServers.includesServer(room, requesterName)) {

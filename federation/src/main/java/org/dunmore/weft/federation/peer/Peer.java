@@ -11,6 +11,7 @@ import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.jspecify.annotations.Nullable;
 
 /** What this server knows of another, across connections. */
@@ -257,7 +258,10 @@ public final class Peer {
                 isConnected(),
                 path.getRoundTripMillis(),
                 failureCount > 0 ? failedSinceWallMillis : -1,
-                throttled ? evidence : "");
+                throttled ? evidence : "",
+                connection != null
+                        && !connection.features.isEmpty()
+                        && !connection.hasFeature(ProofListRequest.FEATURE));
     }
 
     long getCongestionMillis() {

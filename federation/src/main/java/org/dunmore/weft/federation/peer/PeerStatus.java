@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundTripMillis -1 if never measured
  * @param unreachableSinceMillis the wall-clock time of the first failed contact since the last success, or -1
  * @param throttleEvidence why the peer is throttled now; empty if it is not
+ * @param earlierRelease whether the peer is connected and lacks the features of the release that introduced contested redactions
  */
 public record PeerStatus(
         String name,
@@ -16,4 +17,5 @@ public record PeerStatus(
         boolean connected,
         int roundTripMillis,
         long unreachableSinceMillis,
-        String throttleEvidence) {}
+        String throttleEvidence,
+        boolean earlierRelease) {}

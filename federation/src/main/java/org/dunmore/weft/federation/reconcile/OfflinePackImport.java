@@ -59,6 +59,11 @@ public final class OfflinePackImport implements PackSource {
     }
 
     @Override
+    public boolean isOffline() {
+        return true;
+    }
+
+    @Override
     public long runBlockingSlice() {
         runSlice();
         return BLOCKING_SLICE_COST;

@@ -8,6 +8,11 @@ interface PackSource {
     /** Returns the name of the server that sent the packs. */
     String getServerName();
 
+    /** Returns whether the packs arrive without a connection. */
+    default boolean isOffline() {
+        return false;
+    }
+
     /** Advances this source's import for another source that waits for the room, and returns the cost to that one. */
     long runBlockingSlice();
 }

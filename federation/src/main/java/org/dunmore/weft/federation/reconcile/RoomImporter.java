@@ -35,6 +35,9 @@ final class RoomImporter {
     /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
     private @Nullable PackSource authorizingStream;
 
+    /** The peer whose stream had the pack that was last authorized. Null for a bundle's pack. */
+    private @Nullable String lastSenderName;
+
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
     private final Alarm sendAlarm;
@@ -87,6 +90,7 @@ final class RoomImporter {
                 throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
             }
             authorizingStream = stream;
+            lastSenderName = stream.isOffline() ? null : stream.getServerName();
         }
         return packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK);
     }
@@ -94,6 +98,11 @@ final class RoomImporter {
     @Nullable
     PackSource getAuthorizingStream() {
         return authorizingStream;
+    }
+
+    @Nullable
+    String getLastSenderName() {
+        return lastSenderName;
     }
 
     void endAuthorization(PackSource stream) {

@@ -154,7 +154,8 @@ final class ErasureChecker {
         PowerLevels newLevels = room.getState(room.getEvent(event.getPosition()).getFrontierAfter())
                 .getPowerLevels();
         return isForRedaction
-                ? oldLevels.permitsRedaction(userId) && !newLevels.permitsRedaction(userId)
+                ? (oldLevels.permitsRedaction(userId) && !newLevels.permitsRedaction(userId))
+                        || (oldLevels.permitsRedactionEvent(userId) && !newLevels.permitsRedactionEvent(userId))
                 : newLevels.getUserLevel(userId) < oldLevels.getUserLevel(userId);
     }
 

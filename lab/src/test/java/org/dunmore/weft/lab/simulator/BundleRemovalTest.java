@@ -2,12 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.federation.bundle.BundleExport;
 import org.dunmore.weft.federation.bundle.BundleImport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,29 +61,12 @@ class BundleRemovalTest {
     }
 
     private static void carryBundle(Fixture fixture, int writerIndex, int recipientIndex, boolean wholeHistory) {
-        SimulatedServer writer = fixture.getServer(writerIndex);
-        SimulatedServer recipient = fixture.getServer(recipientIndex);
-        fixture.simulation().runFor(2000);
-        List<byte[]> chunks = new ArrayList<>();
-        writer.getProcess().runTask(() -> {
-            BundleExport export = writer.getNode()
-                    .getBundles()
-                    .startExport(
-                            recipient.getName(),
-                            recipient.getIdentity().certificate().encoded(),
-                            wholeHistory);
-            Stream.generate(export::readChunk).takeWhile(Objects::nonNull).forEach(chunks::add);
-        });
-        recipient.getProcess().runTask(() -> {
-            BundleImport bundle = recipient.getNode().getBundles().startImport();
-            chunks.forEach(bundle::addBytes);
-            while (bundle.runSlice()) {
-                // Each call imports one slice.
-            }
-            BundleImport.Report report = bundle.finishImport();
-            assertThat(report.failure()).isNull();
-            assertThat(report.incompleteRooms()).isEmpty();
-        });
+        BundleImport.Report report = BundleTransport.importBundle(
+                fixture,
+                recipientIndex,
+                BundleTransport.exportBundle(fixture, writerIndex, recipientIndex, wholeHistory));
+        assertThat(report.failure()).isNull();
+        assertThat(report.incompleteRooms()).isEmpty();
         fixture.simulation().runFor(2000);
     }
 }

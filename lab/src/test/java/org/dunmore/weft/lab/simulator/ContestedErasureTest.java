@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin erases nothing for a redaction that is concurrent with a revocation which it holds. */
 class ContestedErasureTest {
@@ -106,21 +107,101 @@ class ContestedErasureTest {
         assertThat(isErased(AUTHOR)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\"events_default\":75", "\"events\":{\"m.room.redaction\":75}"})
+    void lossOfLevelForSendingRedactionsIsADemotion(String threshold) {
+        createRoom(1);
+        fixture.splitNetwork(MODERATOR);
+        SimulatedUser creator = fixture.getUser(CREATOR);
+        String content = "{%s,\"users\":{\"%s\":50}}"
+                .formatted(threshold, fixture.getUser(MODERATOR).id());
+        fixture.awaitEvent(
+                AUTHOR,
+                awaitResult(creator.sendEvents(
+                        fixture.roomId(), List.of(creator.createBody(EventTypes.POWER_LEVELS, "", content)))));
+        awaitResult(redactEvent(MODERATOR, target));
+
+        healNetwork();
+
+        assertTargetIsKept(true);
+    }
+
+    @Test
+    @ExpectedToFail("the origin confirms before any server that it reaches knows of the demotion")
+    void demotionInAThirdPartitionPreventsErasure() {
+        createRoom(1);
+        fixture.splitNetwork(CREATOR);
+        awaitResult(setLevels(CREATOR, 0, 0));
+        awaitResult(redactEvent(MODERATOR, target));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+
+        healNetwork();
+
+        assertTargetIsKept(true);
+    }
+
+    @Test
+    @ExpectedToFail("a departed origin may not read the redaction, so it cannot verify the request")
+    void departedOriginSignsNoRequestWithoutRedaction() {
+        createRoom(1);
+        fixture.awaitEvent(CREATOR, fixture.setMembership(AUTHOR, AUTHOR, "leave"));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+        fixture.simulation().checker.erasures.exemptEvent(target);
+
+        requestProof();
+
+        assertThat(isErased(AUTHOR)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("a server that has left receives no later erasure event")
+    void departedServerErasesTextOfAnotherOrigin() {
+        createRoom(1);
+        fixture.awaitEvent(AUTHOR, fixture.setMembership(MODERATOR, MODERATOR, "leave"));
+        awaitResult(redactEvent(AUTHOR, target));
+
+        healNetwork();
+
+        assertThat(isErased(MODERATOR)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a bundle's heads for a removed server do not cover a power event outside the past of the removal")
+    void departedOriginWithConcurrentPowerEventSignsByBundles() {
+        createRoom(1);
+        fixture.splitNetwork(ADMINISTRATOR, AUTHOR);
+        fixture.awaitEvent(AUTHOR, awaitResult(setLevels(ADMINISTRATOR, 50, 10)));
+        fixture.splitNetwork(AUTHOR);
+        fixture.setMembership(CREATOR, AUTHOR, "ban");
+        awaitResult(redactEvent(CREATOR, target));
+
+        for (int round = 0; round < 3; round++) {
+            fixture.simulation().runFor(SETTLE_MILLIS);
+            BundleTransport.exchangeBundles(fixture, AUTHOR, CREATOR);
+        }
+
+        assertThat(isErased(AUTHOR)).isTrue();
+    }
+
     @Test
     void joinedOriginSignsNoRequest() {
         createRoom(1);
+
+        assertThat(requestProof()).containsExactly(new Message.ErasureReceipt(fixture.roomId(), target, false, null));
+        assertTargetIsKept(true);
+    }
+
+    /** Has the origin answer a request of the creator's server, which holds all its power events. */
+    private List<Message.ErasureReceipt> requestProof() {
         ServerProcess origin = fixture.getServer(AUTHOR).getProcess();
         List<Message.ErasureReceipt> receipts = new ArrayList<>();
-
         origin.runTask(() -> receipts.add(origin.getNode()
                 .startEraser(origin::getView)
                 .answerRequest(
                         fixture.getServer(CREATOR).getName(),
                         new Message.ErasureRequest(fixture.roomId(), target),
                         _ -> true)));
-
-        assertThat(receipts).containsExactly(new Message.ErasureReceipt(fixture.roomId(), target, false, null));
-        assertTargetIsKept(true);
+        return receipts;
     }
 
     @Test

@@ -116,7 +116,8 @@ public record ServerStatus(
                 sample.unreachableSince().get(peer.name()),
                 descriptor == null ? List.of() : descriptor.addresses(),
                 descriptor == null ? "" : descriptor.site(),
-                descriptor != null && descriptor.metered());
+                descriptor != null && descriptor.metered(),
+                peer.earlierRelease());
     }
 
     private static RoomRow describeRoom(Room room, Node node) {
@@ -151,7 +152,8 @@ public record ServerStatus(
             @Nullable Long unreachableSince,
             List<String> addresses,
             String site,
-            boolean metered) {}
+            boolean metered,
+            boolean earlierRelease) {}
 
     /** A room's replication. */
     public record RoomRow(

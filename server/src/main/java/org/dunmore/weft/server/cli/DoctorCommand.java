@@ -214,6 +214,15 @@ final class DoctorCommand implements Callable<Integer> {
                     unreachable.size() + " unreachable, including "
                             + unreachable.stream().limit(MAX_LISTED_NAMES).toList());
         }
+        status.peers().stream()
+                .filter(PeerRow::earlierRelease)
+                .forEach(
+                        peer -> printFinding(
+                                Level.WARNING,
+                                "peers",
+                                peer.name()
+                                        + " runs an earlier release, which can hide or erase messages for redactions that this server"
+                                        + " regards as canceled; upgrade it before anyone runs \"weft erase\" with an event there"));
         status.otherWireFormats()
                 .forEach((name, wireFormat) -> printFinding(
                         Level.ERROR,

@@ -164,7 +164,9 @@ class ConvergenceTest {
             if ((before.getMembership(actor.id()) == Membership.JOIN
                             && after.getMembership(actor.id()) != Membership.JOIN)
                     || (before.getPowerLevels().permitsRedaction(actor.id())
-                            && !after.getPowerLevels().permitsRedaction(actor.id()))) {
+                            && !after.getPowerLevels().permitsRedaction(actor.id()))
+                    || (before.getPowerLevels().permitsRedactionEvent(actor.id())
+                            && !after.getPowerLevels().permitsRedactionEvent(actor.id()))) {
                 revocations.add(
                         Map.entry(stored.getEvent(stored.getLength() - 1).getId(), actor.id()));
             }

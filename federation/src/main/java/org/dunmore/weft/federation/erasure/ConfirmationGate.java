@@ -1,0 +1,21 @@
+package org.dunmore.weft.federation.erasure;
+
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** Postpones erasures for other users' redactions while a room is known to lack events, which may include a demotion. */
+record ConfirmationGate(Scheduler scheduler, RecoveryGate recovery, IncompleteTransfers transfers) {
+    boolean isComplete(Room room) {
+        return !recovery.isRecovering(room.getId())
+                && !recovery.mayLackEvents(room.getId())
+                && !transfers.hasMissingEvents(room);
+    }
+
+    /** Tips that are announced after {@code delayEndMillis} do not count, because a busy room always lacks some. */
+    boolean permitsConfirmation(Room room, long delayEndMillis) {
+        return scheduler.getNow() - delayEndMillis >= IncompleteTransfers.TIMEOUT.toMillis()
+                || (isComplete(room) && !transfers.hasMissingTips(room, delayEndMillis));
+    }
+}

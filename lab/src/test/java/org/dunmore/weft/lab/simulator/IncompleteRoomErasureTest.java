@@ -1,0 +1,223 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.MediaMessage;
+import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An origin confirms no moderator's redaction while it knows that the room lacks events, and does once they have arrived. */
+class IncompleteRoomErasureTest {
+    private static final int CREATOR = 0;
+    private static final int MODERATOR = 1;
+    private static final int ORIGIN = 2;
+    private static final int BACKLOG_COUNT = 20_000;
+    private static final int OUTAGE_MILLIS = 120_000;
+
+    private final Simulation simulation = new Simulation(1, 3);
+    private final Fixture fixture = Fixture.createFixture(simulation, 3);
+    private final EventId target = createTarget();
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, none, 0",
+        "false, cut, 0",
+        "true, none, 30000",
+        "true, cut, 30000",
+        "true, restart, 30000",
+        "false, restart, 30000"
+    })
+    void originAwaitsTheEndOfASlowTransfer(boolean isDemoted, String interruption, int idleMillis) {
+        EventId redaction = createBacklog(isDemoted, idleMillis);
+        startSlowTransfer(redaction);
+        if (!interruption.equals("none")) {
+            fixture.splitNetwork(ORIGIN);
+            simulation.runFor(1000);
+            if (interruption.equals("restart")) {
+                fixture.restartServer(ORIGIN, _ -> {});
+            }
+            simulation.runFor(OUTAGE_MILLIS);
+            assertThat(isErased(ORIGIN)).isFalse();
+        }
+
+        assertOutcomeAfterHeal(isDemoted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originAwaitsTheRestOfATruncatedBundle(boolean isDemoted) {
+        EventId redaction = createBacklog(isDemoted, 0);
+        List<byte[]> chunks = importTruncatedBundle(redaction);
+        simulation.runFor(OUTAGE_MILLIS);
+        fixture.restartServer(ORIGIN, _ -> {});
+        simulation.runFor(OUTAGE_MILLIS);
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        BundleTransport.importBundle(fixture, ORIGIN, chunks);
+        simulation.runFor(5000);
+
+        assertThat(isErased(ORIGIN)).isEqualTo(!isDemoted);
+        assertOutcomeAfterHeal(isDemoted);
+    }
+
+    @Test
+    void removalOfTheSourceEndsTheWait() {
+        importTruncatedBundle(createBacklog(false, 0));
+        simulation.runFor(OUTAGE_MILLIS);
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        fixture.setMembership(ORIGIN, MODERATOR, "ban");
+        simulation.runFor(5000);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredOriginAwaitsEachServer(boolean isDemoted) {
+        SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
+        fixture.splitNetwork(MODERATOR);
+        fixture.awaitEvent(CREATOR, isDemoted ? setModeratorLevel(ORIGIN, 0) : fixture.sendMessage(ORIGIN));
+        EventId redaction = redactTarget(MODERATOR);
+        fixture.getServer(ORIGIN).kill();
+        fixture.splitNetwork(CREATOR);
+        fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR));
+        fixture.getServer(ORIGIN).restoreBackup(snapshot);
+        fixture.getServer(ORIGIN).start();
+        fixture.awaitEvent(ORIGIN, redaction);
+        simulation.runFor(OUTAGE_MILLIS);
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        assertOutcomeAfterHeal(isDemoted);
+    }
+
+    @Test
+    void departedOriginErasesAgainAfterRecoveryByBundles() {
+        restoreDepartedOrigin();
+
+        BundleTransport.exchangeBundles(fixture, ORIGIN, CREATOR);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a server of the earlier release cannot list proofs")
+    void departedOriginErasesAgainAfterRecoveryFromEarlierRelease() {
+        restoreDepartedOrigin();
+        emulateEarlierRelease(CREATOR);
+        emulateEarlierRelease(MODERATOR);
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    void statusNamesPeerOfEarlierRelease() {
+        emulateEarlierRelease(MODERATOR);
+        simulation.runFor(5000);
+
+        assertThat(fixture.getServer(CREATOR).getNode().getPeerStatuses())
+                .filteredOn(PeerStatus::earlierRelease)
+                .extracting(PeerStatus::name)
+                .containsExactly(fixture.getServer(MODERATOR).getName());
+    }
+
+    private EventId createTarget() {
+        fixture.awaitEvent(ORIGIN, setModeratorLevel(CREATOR, 50));
+        EventId eventId = fixture.sendMessage(ORIGIN);
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN);
+        return eventId;
+    }
+
+    /** Returns the redaction. In the log of the moderator's server a backlog follows it, and then any demotion. Unless the connections time out in {@code idleMillis}, the redaction is queued on one as a live event. */
+    private EventId createBacklog(boolean isDemoted, int idleMillis) {
+        fixture.splitNetwork(ORIGIN);
+        fixture.splitNetwork(MODERATOR);
+        simulation.runFor(idleMillis);
+        EventId last = isDemoted ? setModeratorLevel(CREATOR, 0) : fixture.sendMessage(CREATOR);
+        EventId redaction = redactTarget(MODERATOR);
+        fixture.sendMessages(MODERATOR, BACKLOG_COUNT);
+        fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR));
+        fixture.awaitEvent(MODERATOR, last);
+        return redaction;
+    }
+
+    private void startSlowTransfer(EventId redaction) {
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 16_000, 100, 0);
+        fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR));
+        fixture.awaitEvent(ORIGIN, redaction);
+        simulation.runFor(30_000);
+        assertThat(fixture.getRoom(ORIGIN).getLength()).isLessThan(BACKLOG_COUNT);
+        assertThat(isErased(ORIGIN)).isFalse();
+    }
+
+    /** Imports a bundle up to the pack with {@code redaction}, and returns all its chunks. */
+    private List<byte[]> importTruncatedBundle(EventId redaction) {
+        List<byte[]> chunks = BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false);
+        for (int count = 1; !fixture.hasEvent(ORIGIN, redaction); count++) {
+            BundleTransport.importBundle(fixture, ORIGIN, chunks.subList(0, count));
+        }
+        assertThat(fixture.getRoom(ORIGIN).getLength()).isLessThan(BACKLOG_COUNT);
+        return chunks;
+    }
+
+    private void restoreDepartedOrigin() {
+        SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
+        fixture.awaitEvent(CREATOR, fixture.setMembership(ORIGIN, ORIGIN, "leave"));
+        redactTarget(CREATOR);
+        simulation.runFor(20_000);
+        assertThat(isErased(ORIGIN)).isTrue();
+        fixture.splitNetwork(ORIGIN);
+        fixture.restartServer(ORIGIN, server -> server.restoreBackup(snapshot));
+    }
+
+    private void emulateEarlierRelease(int index) {
+        fixture.restartServer(
+                index,
+                server -> Fixture.rewriteMessages(server, message -> switch (message) {
+                    case Message.Hello hello -> new Message.Hello(List.of(MediaMessage.FEATURE), hello.siteName());
+                    case Message.ProofList page ->
+                        new Message.ProofList(page.roomId(), page.cursor(), false, List.of(), 0);
+                    default -> message;
+                }));
+    }
+
+    private EventId setModeratorLevel(int senderIndex, int level) {
+        return simulation.awaitResult(fixture.getUser(senderIndex)
+                .setPowerLevels(
+                        fixture.roomId(), Map.of(fixture.getUser(MODERATOR), level, fixture.getUser(ORIGIN), 100)));
+    }
+
+    private EventId redactTarget(int senderIndex) {
+        SimulatedUser sender = fixture.getUser(senderIndex);
+        return simulation.awaitResult(sender.sendEvents(
+                fixture.roomId(),
+                List.of(sender.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}"))));
+    }
+
+    private boolean isErased(int index) {
+        Room room = fixture.getRoom(index);
+        return room.getEvent(room.findPosition(target)).getErasure() != null;
+    }
+
+    private void assertOutcomeAfterHeal(boolean isDemoted) {
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(3 * Simulation.CONVERGENCE_MILLIS);
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN);
+        assertThat(IntStream.of(CREATOR, MODERATOR, ORIGIN)).allMatch(index -> isErased(index) != isDemoted);
+    }
+}
