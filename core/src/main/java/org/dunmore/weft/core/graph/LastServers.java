@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
 /** The servers whose users were the last to leave a room that has no joined user. They take the role of its members. */
@@ -26,33 +28,64 @@ public final class LastServers {
         }
         Set<String> leavingServers = new TreeSet<>();
         Set<String> removingServers = new TreeSet<>();
-        for (StateEvent departure :
-                RoomServers.selectMaximalEvents(room.getStateGraph(), RoomServers.listEndsOfJoins(state, _ -> true))) {
-            (departure.getSender().equals(departure.getStateKey()) ? leavingServers : removingServers)
+        for (StateEvent departure : listLastDepartures(room, state)) {
+            (isOwnLeave(departure) ? leavingServers : removingServers)
                     .add(Identifiers.getServerName(departure.getSender()));
         }
         // The sender of a last kick or ban was removed concurrently, so its server may have lost the right to read.
         return leavingServers.isEmpty() ? removingServers : leavingServers;
     }
 
+    private static List<StateEvent> listLastDepartures(Room room, RoomState state) {
+        StateGraph graph = room.getStateGraph();
+        List<StateEvent> departures =
+                RoomServers.selectMaximalEvents(graph, RoomServers.listEndsOfJoins(state, _ -> true));
+        if (departures.size() < 2) {
+            return departures;
+        }
+        List<StateEvent> remaining = new ArrayList<>(departures);
+        for (StateEvent other : departures) {
+            RoomState stateBefore = room.getState(other.getFrontierBefore());
+            remaining.removeIf(departure -> hasConcurrentLeave(graph, stateBefore, departure));
+        }
+        return remaining.isEmpty() ? departures : remaining;
+    }
+
     /**
-     * Returns each other server that was a last server before a join of {@code serverName}, or after one of that join's
-     * parents, with the position of the latest such join. It regards the room as empty until it receives that event.
+     * Returns whether the user of {@code departure} is not joined in {@code state}, and has an own leave behind it that
+     * {@code departure} does not follow. Timestamps decide which of the two wins in resolution, so that grants no right.
+     */
+    private static boolean hasConcurrentLeave(StateGraph graph, RoomState state, StateEvent departure) {
+        return state.getMembership(departure.getStateKey()) != Membership.JOIN
+                && Stream.iterate(
+                                state.get(EventTypes.MEMBER, departure.getStateKey()),
+                                event -> event != null && !graph.includesEvent(departure.getFrontierBefore(), event),
+                                StateEvent::getReplacedEvent)
+                        .anyMatch(LastServers::isOwnLeave);
+    }
+
+    private static boolean isOwnLeave(StateEvent event) {
+        StateEvent replaced = event.getReplacedEvent();
+        return event.getSender().equals(event.getStateKey())
+                && event.getMembership() != Membership.JOIN
+                && replaced != null
+                && replaced.getMembership() == Membership.JOIN;
+    }
+
+    /**
+     * Returns each other server that was a last server before a join of {@code serverName}, with the position of the
+     * latest such join. It regards the room as empty until it receives that event. The state after a single parent does
+     * not count, because the other parents can hold what that server may not read.
      */
     public static Map<String, Integer> findReopeningJoins(Room room, String serverName) {
         StateEvent oldestJoin = findOldestJoin(room.getCurrentState());
         Map<String, Integer> positionsByServer = new TreeMap<>();
         for (StateEvent join : listServerJoins(room.getCurrentState(), serverName)) {
-            IntStream.concat(
-                            IntStream.of(join.getFrontierBefore()),
-                            IntStream.of(room.getEvent(join.getPosition()).getParentPositions())
-                                    .map(position -> room.getEvent(position).getFrontierAfter()))
-                    .distinct()
-                    // Avoids the resolution of old states in a room that has had a joined user ever since.
-                    .filter(frontier ->
-                            oldestJoin == null || !room.getStateGraph().includesEvent(frontier, oldestJoin))
-                    .forEach(frontier -> findLastServers(room, room.getState(frontier))
-                            .forEach(name -> positionsByServer.put(name, join.getPosition())));
+            // Avoids the resolution of old states in a room that has had a joined user ever since.
+            if (oldestJoin == null || !room.getStateGraph().includesEvent(join.getFrontierBefore(), oldestJoin)) {
+                findLastServers(room, room.getState(join.getFrontierBefore()))
+                        .forEach(name -> positionsByServer.put(name, join.getPosition()));
+            }
         }
         positionsByServer.remove(serverName);
         return positionsByServer;

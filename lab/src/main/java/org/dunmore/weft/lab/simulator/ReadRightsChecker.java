@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
@@ -146,6 +149,10 @@ final class ReadRightsChecker {
         return admittingServers.contains(key.subscriber.getName())
                 || (admittingServers.contains(key.source.getName())
                         && RemovalRule.getServerName(subscribe.joiningUser()).equals(key.subscriber.getName())
+                        && requireNonNull(Json.parseObject(
+                                        room.getEvent(0).getBody().content()))
+                                .path("m.federate")
+                                .booleanValue(true)
                         && membership != Membership.BAN
                         && (membership == Membership.INVITE
                                 || state.getJoinRule().equals("public")));

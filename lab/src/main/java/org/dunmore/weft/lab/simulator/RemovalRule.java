@@ -56,32 +56,41 @@ final class RemovalRule {
         BitSet earlier = computeCausalPast(ends.stream()
                 .flatMapToInt(
                         end -> IntStream.of(room.getEvent(end.getPosition()).getParentPositions())));
-        List<StateEvent> lastEnds =
+        List<StateEvent> maximalEnds =
                 ends.stream().filter(end -> !earlier.get(end.getPosition())).toList();
         Predicate<StateEvent> isOwnLeave = end -> end.getSender().equals(end.getStateKey());
+        Predicate<StateEvent> isRepeated = end -> {
+            BitSet past = computeCausalPast(IntStream.of(end.getPosition()));
+            return maximalEnds.stream()
+                    .map(this::getStateBefore)
+                    .filter(before -> before.getMembership(end.getStateKey()) != Membership.JOIN)
+                    .flatMap(this::streamEndsOfJoins)
+                    .filter(isOwnLeave)
+                    .anyMatch(leave -> leave.getStateKey().equals(end.getStateKey()) && !past.get(leave.getPosition()));
+        };
+        List<StateEvent> lastEnds = maximalEnds.stream().allMatch(isRepeated)
+                ? maximalEnds
+                : maximalEnds.stream().filter(isRepeated.negate()).toList();
         return lastEnds.stream()
                 .filter(end -> isOwnLeave.test(end) || lastEnds.stream().noneMatch(isOwnLeave))
                 .map(end -> getServerName(end.getSender()))
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the positions of the holder's joins before which, or after a parent of which, the server was a last server. */
+    /** Returns the positions of the joins of the holder's users before which the server was a last server. */
     IntStream findReopeningJoins() {
         return IntStream.range(0, room.getLength()).filter(position -> {
             StoredEvent event = room.getEvent(position);
-            return event.isState()
-                    && event.getBody().type().equals(EventTypes.MEMBER)
-                    && getServerName(event.getBody().sender()).equals(holder.getName())
-                    && room.getState(event.getFrontierAfter())
-                                    .getMembership(event.getBody().sender())
-                            == Membership.JOIN
-                    && IntStream.concat(
-                                    IntStream.of(event.getFrontierBefore()),
-                                    IntStream.of(event.getParentPositions())
-                                            .map(parent -> room.getEvent(parent).getFrontierAfter()))
-                            .mapToObj(room::getState)
-                            .anyMatch(state -> !isJoined(state)
-                                    && findAdmittingServers(state).contains(removedServerName));
+            String sender = event.getBody().sender();
+            if (!event.getBody().type().equals(EventTypes.MEMBER)
+                    || !sender.equals(event.getBody().stateKey())
+                    || !getServerName(sender).equals(holder.getName())) {
+                return false;
+            }
+            RoomState before = room.getState(event.getFrontierBefore());
+            return room.getState(event.getFrontierAfter()).getMembership(sender) == Membership.JOIN
+                    && findJoinedServers(before).isEmpty()
+                    && findAdmittingServers(before).contains(removedServerName);
         });
     }
 

@@ -201,6 +201,58 @@ class DepartedServerTest {
     }
 
     @Test
+    void lateDeclineOnTheEmptyStateGivesTheLastServerNoLaterHistory() {
+        Fixture fixture = Fixture.createFixture(createCheckedSimulation(4), 1);
+        fixture.setJoinRule("invite");
+        fixture.setMembership(0, 1, "invite");
+        fixture.setMembership(0, 3, "invite");
+        leaveRoom(fixture, 0);
+        fetchHistory(fixture, 3, 0);
+        fixture.splitNetwork(3);
+        EventId decline = fixture.setMembership(3, 3, "leave");
+        fixture.awaitEvent(0, joinRoom(fixture, 1, 0));
+        EventId message = fixture.sendMessage(1);
+        fixture.setMembership(1, 2, "invite");
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(1, decline);
+        assertThat(fixture.getRoom(1).getTipIds()).hasSize(2);
+
+        joinRoom(fixture, 2, 1);
+        fixture.simulation().runFor(IDLE_MILLIS);
+
+        assertThat(fixture.hasEvent(0, message)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backdatedSecondLeaveMakesNoLastServer(boolean repeatsJoin) {
+        Fixture fixture = Fixture.createFixture(createCheckedSimulation(2), 2);
+        fixture.setJoinRule("invite");
+        fixture.awaitConvergence(0, 1);
+        fixture.simulation().runFor(5000);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        leaveRoom(fixture, 1);
+        EventId message = fixture.sendMessage(0);
+        leaveRoom(fixture, 0);
+        fixture.splitNetwork(1);
+        fixture.getServer(1).setClockSkewMillis(-120_000);
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        if (repeatsJoin) {
+            authorJoin(fixture, 1);
+        }
+        EventId secondLeave = fixture.setMembership(1, 1, "leave");
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(0, secondLeave);
+
+        assertFails(fixture, startJoin(fixture, 1, 0), Reason.FORBIDDEN);
+        fixture.simulation().runFor(IDLE_MILLIS);
+
+        assertThat(fixture.hasEvent(1, message)).isFalse();
+        assertThat(fixture.getRoom(0).getServers().getAdmittingServers())
+                .containsExactly(fixture.getServer(0).getName());
+    }
+
+    @Test
     void restoredLastServerLearnsOfTheReopeningJoinAgain() {
         Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
         leaveRoom(fixture, 0);
@@ -292,7 +344,7 @@ class DepartedServerTest {
 
     @Test
     void unfederatedRoomIsServedToNoOtherServer() {
-        Simulation simulation = new Simulation(1, 2);
+        Simulation simulation = createCheckedSimulation(2);
         simulation.startServers();
         SimulatedUser creator = simulation.getUser(0);
         RoomRegistry rooms = creator.server().getNode().getRooms();
@@ -336,6 +388,13 @@ class DepartedServerTest {
         joins.forEach(join -> assertFails(fixture, join, roomExists ? Reason.FORBIDDEN : Reason.NOT_FOUND));
         assertThat(greetings).isEmpty();
         assertThat(fixture.awaitEvent(1, fixture.sendMessage(0))).isLessThan(1000);
+    }
+
+    /** Returns a simulation in which {@link ReadRightsChecker} checks every pack. */
+    private static Simulation createCheckedSimulation(int serverCount) {
+        Simulation simulation = new Simulation(1, serverCount);
+        simulation.addFrameListener(new PeerChecker(simulation));
+        return simulation;
     }
 
     private static CompletableFuture<EventId> startJoin(Fixture fixture, int index, int sourceIndex) {
