@@ -4,4 +4,4 @@ Found by the client tester. With rate limits off, one user sent joins with a rea
 
 A disconnect released the request's bytes in the pool, but the handler kept them. The router now counts each body over 2 KiB until its handler finishes, on every endpoint, and drops the bodies of `GET` requests.
 
-Test: `WaitingJoinTest.bodiesOfWaitingJoinsAreLimitedForEachUser`. Cost: a client with 16 MiB of unfinished requests gets 429 for large ones, and so does everybody at 32 MiB in all.
+Test: `WaitingJoinTest.bodiesOfWaitingJoinsAreLimitedForEachUser`. Cost: a client with up to 16 MiB of unfinished requests gets 429 for large ones. The first limit for all was [unfair](bug-abandoned-joins-block-long-messages.md).

@@ -139,10 +139,10 @@ public final class Router {
             return interceptor.interceptRequest(request, route.handler);
         }
         String clientId = identifyClient(request);
-        waitingBodies.requireCapacity(clientId, byteCount);
+        waitingBodies.requireCapacity(clientId, route.name, byteCount);
         CompletableFuture<Response> future = interceptor.interceptRequest(request, route.handler);
-        waitingBodies.addBytes(clientId, byteCount);
-        var _ = future.whenComplete((_, _) -> waitingBodies.addBytes(clientId, -byteCount));
+        waitingBodies.addBytes(clientId, route.name, byteCount);
+        var _ = future.whenComplete((_, _) -> waitingBodies.addBytes(clientId, route.name, -byteCount));
         return future;
     }
 

@@ -79,4 +79,44 @@ class WaitingJoinTest {
 
         bo.post("/join/" + roomId, body).assertOk();
     }
+
+    @Test
+    void waitingJoinsOfTwoUsersLeaveCapacityForAThirdUsersJoin() {
+        startJoinsUntilRefused(bo, 128 << 10);
+        startJoinsUntilRefused(server.registerUser("cy"), 128 << 10);
+
+        CompletableFuture<Reply> join =
+                server.registerUser("di").startRequest("POST", "/join/" + roomId, createPaddedBody(3000));
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        join.join().assertOk();
+    }
+
+    @Test
+    void waitingJoinsOfManyUsersBlockNoLongMessage() {
+        for (int bodyBytes = 128 << 10; bodyBytes > 2 << 10; bodyBytes /= 2) {
+            for (int index = 0; index < (bodyBytes == 128 << 10 ? 8 : 2); index++) {
+                startJoinsUntilRefused(server.registerUser("u" + bodyBytes + "." + index), bodyBytes);
+            }
+        }
+
+        amal.startRequest("PUT", "/rooms/" + roomId + "/send/m.room.message/1", createPaddedBody(30_000))
+                .join()
+                .assertOk();
+    }
+
+    private void startJoinsUntilRefused(User user, int bodyBytes) {
+        String body = createPaddedBody(bodyBytes);
+        CompletableFuture<Reply> join;
+        do {
+            join = user.startRequest("POST", "/join/" + roomId, body);
+            // Its response follows the response of a refused join.
+            user.get("/account/whoami").assertOk();
+        } while (!join.isDone());
+        join.join().assertError(429, "M_LIMIT_EXCEEDED");
+    }
+
+    private static String createPaddedBody(int byteCount) {
+        return "{'padding':'" + "x".repeat(byteCount - "{'padding':''}".length()) + "'}";
+    }
 }
