@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import java.awt.Color;
 import java.awt.Rectangle;
 import java.awt.color.ColorSpace;
 import java.awt.color.ICC_Profile;
 import java.awt.image.BufferedImage;
 import java.awt.image.DataBuffer;
 import java.awt.image.IndexColorModel;
+import java.awt.image.Raster;
+import java.awt.image.WritableRaster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,8 +26,11 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import javax.imageio.IIOImage;
 import javax.imageio.ImageIO;
 import javax.imageio.ImageTypeSpecifier;
+import javax.imageio.ImageWriter;
+import javax.imageio.stream.MemoryCacheImageOutputStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.server.http.MatrixException;
 import org.junit.jupiter.api.Test;
@@ -62,6 +68,23 @@ class ThumbnailRendererTest {
             assertThat(renderImage(bytes.toByteArray(), ThumbnailSize.CROP_32).getRGB(0, 0))
                     .isEqualTo(0xFF404040);
         }
+    }
+
+    @Test
+    void cmykKeepsItsColor() throws IOException {
+        WritableRaster raster = Raster.createInterleavedRaster(DataBuffer.TYPE_BYTE, 1, 1, 4, null);
+        // The color is #c01f1f. A JPEG file stores inverted samples.
+        raster.setPixel(0, 0, new int[] {255, 41, 41, 192});
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ImageWriter writer = ImageIO.getImageWritersByFormatName("jpeg").next();
+        try (MemoryCacheImageOutputStream output = new MemoryCacheImageOutputStream(bytes)) {
+            writer.setOutput(output);
+            writer.write(new IIOImage(raster, null, null));
+        }
+        Color color = new Color(
+                renderImage(bytes.toByteArray(), ThumbnailSize.CROP_32).getRGB(0, 0));
+        assertThat(color.getRed()).isBetween(0xB8, 0xC8);
+        assertThat(color.getGreen()).isBetween(0x17, 0x27);
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
@@ -145,9 +146,17 @@ final class DeclinedInvites {
         return room != null && room.getServers().isJoined(context.serverName());
     }
 
+    /** Returns whether the user is invited by the declined invite, or by one that does not descend from it. */
     private static boolean isPending(String userId, Room room, Decline decline) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null && member.getId().equals(decline.inviteId);
+        int position = room.findPosition(decline.inviteId);
+        if (member == null || member.getMembership() != Membership.INVITE || position < 0) {
+            return false;
+        }
+        StateGraph graph = room.getStateGraph();
+        StateEvent declined =
+                graph.getStateEvent(room.getEvent(position).getFrontierAfter(), EventTypes.MEMBER, userId);
+        return declined != null && !graph.includesEvent(member.getFrontierBefore(), declined);
     }
 
     private void putDecline(Key key, Decline decline) {
