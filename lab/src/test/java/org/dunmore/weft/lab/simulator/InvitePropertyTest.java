@@ -31,10 +31,11 @@ class InvitePropertyTest {
             SimulatedUser sender = fixture.getUser(random.nextInt(MEMBER_COUNT));
             SimulatedUser invitee = invitees.get(random.nextInt(invitees.size()));
             // A request that the sender's state does not authorize fails without an effect.
-            switch (random.nextInt(10)) {
+            var _ = switch (random.nextInt(10)) {
                 case 0, 1 -> {
                     fixture.getNetwork().healNetwork();
                     fixture.splitNetwork(random.nextInt(MEMBER_COUNT + 1));
+                    yield null;
                 }
                 case 2, 3 ->
                     fixture.getUser(0)
@@ -46,7 +47,7 @@ class InvitePropertyTest {
                 case 4, 5 -> sender.setMembership(fixture.roomId(), invitee, "leave");
                 case 6 -> sender.setMembership(fixture.roomId(), invitee, "ban");
                 default -> sender.setMembership(fixture.roomId(), invitee, "invite");
-            }
+            };
             simulation.runFor(random.nextInt(8000));
         }
         fixture.getNetwork().healNetwork();
