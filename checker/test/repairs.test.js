@@ -76,3 +76,11 @@ test("invalid_repair: a repair names another user's revocation", async () => {
   );
   assert.deepEqual(checks, ["invalid_repair"]);
 });
+
+test("invalid_repair: a repair promotes a user", { todo: "a repair's content is not compared" }, async () => {
+  const checks = await checkConflict("demotion", (builder, demotion, levels) => {
+    const users = { ...demotion.content.users, "@stranger:s1": 99 };
+    addRepair(builder, { ...demotion, content: { users } }, levels);
+  });
+  assert.deepEqual(checks, ["invalid_repair"]);
+});

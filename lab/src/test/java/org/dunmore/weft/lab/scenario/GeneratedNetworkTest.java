@@ -8,6 +8,7 @@ import org.dunmore.weft.lab.scenario.ScenarioGenerator.Feature;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Generated networks that miss a promise or a guard. {@code ./weft scenario sweep} runs any number of all sizes. */
 class GeneratedNetworkTest {
@@ -29,23 +30,28 @@ class GeneratedNetworkTest {
     @Test
     @ExpectedToFail("each server answers a flood until it has detected it, and nothing bounds their sum on a link")
     void healsDespiteRequestFloodsOnAThinLink() {
-        assertHealsInTime(20605);
+        assertHealsInTime(new ScenarioGenerator(20605).getScenario().source(), SweepResult.BODIES_PER_EVENT);
     }
 
     /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s. */
     @Test
-    @ExpectedToFail("each room and server starts its own trials, and nothing bounds their sum on a link")
+    @ExpectedToFail("each server starts its own trials, and nothing bounds their sum on a link")
     void healsWhileManyServersRequestTheSameGap() {
-        assertHealsInTime(20655);
+        ObjectNode source =
+                (ObjectNode) new ScenarioGenerator(20655).getScenario().source();
+        // One large room is as late as all 35, and takes half the time to simulate.
+        ObjectNode largeRoom = source.withObject("/rooms/0").put("count", 1);
+        source.putArray("rooms").add(largeRoom);
+        ScenarioOptions.listSteps(source, "fill").forEach(step -> step.put("rate", 20_000));
+
+        assertHealsInTime(source, 2 * SweepResult.BODIES_PER_EVENT);
     }
 
     /** P4's bound is 60 s in these networks, so a longer timeout would only cost time. */
-    private static void assertHealsInTime(long seed) {
-        JsonNode source = new ScenarioGenerator(seed).getScenario().source();
+    private static void assertHealsInTime(JsonNode source, int bodiesPerEvent) {
         ScenarioOptions.listSteps(source, "await_convergence").forEach(step -> step.put("timeout_s", 60));
         SimulatedRun run = new SimulatedRun(
-                ScenarioParser.parseScenario(source.toString()),
-                new SimulatedRun.Options(1, SweepResult.BODIES_PER_EVENT, 1, false));
+                ScenarioParser.parseScenario(source.toString()), new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
 
         assertThat(run.runScenario().get("failure")).isNull();
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
     private static final String SECRET = "patient-4711";
@@ -327,6 +328,21 @@ class ErasureTest {
                 () -> "server 2 has not refused the erased event");
 
         assertThat(otherRoom.awaitEvent(0, otherRoom.sendMessages(2, 3000))).isLessThan(2000);
+    }
+
+    @Test
+    @ExpectedToFail("a server that has left learns of no later erasure")
+    void serverThatHasLeftErasesATextThatIsRedactedLater() {
+        Fixture fixture = Fixture.createFixture(2);
+        EventId target = sendSecret(fixture, 0);
+        fixture.awaitEvent(1, target);
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        fixture.simulation().runFor(SETTLE_MILLIS);
+
+        redactEvent(fixture, 0, target);
+
+        awaitErasure(fixture, target, 0);
+        awaitErasure(fixture, target, 1);
     }
 
     private static EventId sendEvent(

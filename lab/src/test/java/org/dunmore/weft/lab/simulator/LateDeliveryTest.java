@@ -3,12 +3,14 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Networks in which P3 or P4 is late without an attacker. Each test stops at its first late input. */
+/** Networks in which deliveries, joins or heals are late without an attacker. */
 class LateDeliveryTest {
     /** The cut divides both sites. The limit is 2 s plus the side's longest round trip. */
     @Test
@@ -41,5 +43,70 @@ class LateDeliveryTest {
                     .as("seed %d: delivery in ms", seed)
                     .isLessThan(2900);
         }
+    }
+
+    /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
+    @Test
+    @ExpectedToFail("the timeouts of a join add up on a congested link")
+    void joinsOverACongestedLinkGetAResponseWithinAMinute() {
+        Simulation simulation = new Simulation(1, 80);
+        simulation.disableEventChecks();
+        List<SimulatedServer> servers = simulation.getServers();
+        simulation.getNetwork().addLink(servers.subList(0, 40), servers.subList(40, 80), 256_000, 400, 0);
+        simulation.startServers();
+        simulation.runFor(3000);
+        RoomId roomId = simulation.awaitResult(simulation.getUser(0).createRoom("public"));
+
+        List<CompletableFuture<EventId>> joins = IntStream.range(1, servers.size())
+                .mapToObj(index -> simulation.getUser(index).joinRoom(roomId, servers.getFirst()))
+                .toList();
+
+        simulation.runUntil(
+                () -> joins.stream().allMatch(CompletableFuture::isDone),
+                Simulation.CONVERGENCE_MILLIS,
+                () -> joins.stream().filter(join -> !join.isDone()).count() + " joins have no response");
+        new RandomRun(1911).runSeed();
+        new RandomRun(70_984).runSeed();
+    }
+
+    /** Server 0 has one core, which imports more slowly than the link delivers. Random letters compress to 4.7 bits each. */
+    @Test
+    @ExpectedToFail("the partial packs of all peers exceed the stream buffers, so StreamTable restarts streams")
+    void largeGapsFromManyPeersCrossTheLinkOnce() {
+        int peerCount = 40;
+        int eventCount = 60;
+        int textLength = 50_000;
+        Simulation simulation = new Simulation(1, 1 + peerCount);
+        simulation.disableEventChecks();
+        SimulatedNetwork network = simulation.getNetwork();
+        List<SimulatedServer> receiver = simulation.selectServers(0);
+        List<SimulatedServer> peers = simulation.getServers().subList(1, 1 + peerCount);
+        network.addLink(receiver, peers, 100_000_000, 50, 0);
+        receiver.getFirst().setCpuCostFactor(1);
+        simulation.startServers();
+        List<RoomId> roomIds = peers.stream()
+                .map(peer -> simulation.createRoom(List.of(peer, receiver.getFirst())))
+                .toList();
+        network.cutGroups(receiver, peers);
+        List<EventId> lastIds = IntStream.range(0, peerCount)
+                .mapToObj(index -> simulation.awaitResult(
+                        simulation.getUser(1 + index).sendMessages(roomIds.get(index), eventCount, textLength)))
+                .toList();
+        simulation.runFor(30_000);
+        long startBytes = network.countBytes(peers, receiver);
+        double copyBytes = (double) peerCount * eventCount * textLength * 4.7 / 8;
+
+        network.healNetwork();
+
+        simulation.runUntil(
+                () -> {
+                    assertThat((network.countBytes(peers, receiver) - startBytes) / copyBytes)
+                            .as("copies")
+                            .isLessThan(1.5);
+                    return IntStream.range(0, peerCount)
+                            .allMatch(index -> receiver.getFirst().hasEvent(roomIds.get(index), lastIds.get(index)));
+                },
+                Simulation.CONVERGENCE_MILLIS,
+                () -> "server 0 lacks a gap");
     }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class RandomRunTest {
@@ -14,12 +13,6 @@ class RandomRunTest {
     void keepsPromisesForThreeHundredSeeds() {
         assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "1-300", "--threads", "2"))
                 .isZero();
-    }
-
-    @Test
-    @ExpectedToFail("a join among 51 servers gets no response within 60 s")
-    void keepsPromisesForSeed1911() {
-        new RandomRun(1911).runSeed();
     }
 
     @Test

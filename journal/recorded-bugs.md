@@ -1,0 +1,76 @@
+# The recorded bugs that remain
+
+These come from the journal, the documents' limits and the history of the tests at d310361. They were run again at 342f4df, and each that showed has a test of the right behavior, marked
+`@ExpectedToFail`. No fix was tried here; the linked files have the earlier attempts. Times are simulated, and nothing was run on real servers.
+A test whose result depends on timing runs a range of inputs and stops at the first failure, or misses its limit widely. Together the tests take about 3.5 minutes of one core.
+[unavoidable-limits.md](unavoidable-limits.md) has what no fix can remove.
+
+## Late heals, deliveries and joins
+
+| Bug | Test | Result |
+|---|---|---|
+| [Honest trials fill a thin link](trials-under-attack.md): generated network 20655 | `GeneratedNetworkTest.healsWhileManyServersRequestTheSameGap` | No heal in 90 s, for 60. The test keeps one of the 35 rooms, which is as late and takes 78 CPU-seconds in place of 146 |
+| Request floods fill a thin link: 20605 | `GeneratedNetworkTest.healsDespiteRequestFloodsOnAThinLink` | No heal in 90 s |
+| Bytes and live messages in a heal; the test that fec449e withdrew | `GeneratedNetworkTest.smallNetworksHealWithinTheirTargetsAndGuards` | Network 109: 1.66 times the permitted bytes, and a delivery p99 of 5.6 s, for 2 |
+| Forks over 256 kbit/s, without the pinned seeds | `ForksOverSlowLinkTest.forksReachAServerWhoseOnlyNeighborIsHostileOnEverySeed` | Stops at seed 2 of 96, with 9,459 of 10,376 events after 60 s |
+| A trickling source beside 0.5 Mbit/s | `TrickleOverSlowLinkTest` | No heal in 60 s of a gap of 25 s. With a gap of 19 s: 32 to 43 s at four ranks, 58 s and over 60 s at the others |
+| [16 kbit/s](slow-links.md) | `NarrowbandTest` | 242 s, for 130. At 04a82c0, seeds 1 to 3 took over 300, 261 and 166 s |
+| [Delivery within a side just after a cut](tree-repair.md) | `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACut` | 3.7 to 4.7 s on 8 seeds, for 2.9 |
+| Joins on a congested link | `LateDeliveryTest.joinsOverACongestedLinkGetAResponseWithinAMinute` | 19 of 79 have no response after 60 s. The last comes after 113 s, and 27 fail. Random seeds 1911 and 70984 also leave a join without a response; the test runs them last. That they have the same cause is not confirmed |
+| Large gaps from many peers restart streams | `LateDeliveryTest.largeGapsFromManyPeersCrossTheLinkOnce` | 40 peers send 2.7 copies. With 12 peers, or if imports cost no time, 1.06 copies |
+| A join with only a hostile source | `HostileJoinSourceTest.joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent` | No response after 120 s |
+| A join through a server that is 20 s old | `IdleDirectoryTest.joinThroughANewServerSucceeds` | "No server is reachable" on 9 of 400 seeds; 34 is the first |
+| Three withholding members confirm a leave | `WithheldLeaveTest.lastEventsReachAnHonestMemberAlthoughThreeHostileOnesConfirmedThem` | The honest members lack it 60 s after the heal |
+| [A removed server is never told](read-rights.md) | `UnreportedRoomTest.serverLearnsOfItsDroppedJoinFromAMemberThatLacksTheSignature` | It regards itself as joined after 10 minutes |
+
+## Cost of hostile input
+
+| Bug | Test | Result |
+|---|---|---|
+| [Many old parents](history-order.md) | `OldParentsTest` | Each parent reads 1.7 kB from the store among 16,384 events, and 60 kB among 262,144 |
+| [A costly pack](hostile-servers.md#one-pack-could-stall-a-server) | `CostlyPackTest` | One send waits for 2.0 s of counted work, for 1 |
+
+## Wrong answers and security
+
+| Bug | Test | Result |
+|---|---|---|
+| A truncated log without `CONFIRMED` | `LogDamageTest.truncatedLogFailsVerificationWithoutTheCommitMarker` | Half of the log is gone, and verification passes |
+| A retry after a restore | `LostTransactionTagTest` | 744 of 1,000 transactions of a split have no tag, although the restore follows the heal |
+| A wiped server whose only join resolution dropped | `UnreportedRoomTest.wipedServerRecoversARoomInWhichResolutionDroppedItsJoin` | The room is not back after 60 s |
+| [A wiped server without seeds](room-recovery.md#remaining-weaknesses) | `UnreportedRoomTest.wipedServerWithoutSeedsAnswersOnlyWithItsRooms` | It answers without its room if the other member is metered. An unmetered one dialed in time |
+| A withholding neighbor and a slow honest member | `WithheldRoomTest.restoredRoomWaitsForALargePackOfAnHonestMember` | The room answers before its 8,000 lost events are back |
+| Any server can replace an invite | `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt` | Only the forged invite is listed |
+| A revoked key signs valid events | `UntrustedClaimTest.relayDeliversNoEventThatAKeySignedAfterItsRevocation` | A server that holds the revocation accepts the event from a relay |
+| Descriptors choose dial targets | `UntrustedClaimTest.descriptorOfARemoteServerCausesNoDialToLoopback` | The node asks for dials to a loopback address. A fix in the transport would need a test there |
+| Erased text on a server that has left | `ErasureTest.serverThatHasLeftErasesATextThatIsRedactedLater` | It keeps the text |
+| Login lockout behind one NAT | `ClientDeviationTest.knownDeviceLogsInDespiteFailedLoginsFromItsAddress` | 429 for 20 s, for the right password and a known device |
+| `/holders` confirms a hidden event's ID | `ClientDeviationTest.holdersDoNotConfirmTheIdOfAHiddenEvent` | 200, where `/event` gives 404 |
+| The holder count just after a cut | `HolderCountTest.countJustAfterACutIncludesTheWholeSide` | 3 of the 6 reachable holders |
+| Unread counts | `ClientDeviationTest.noticeIsNoNotification`, `mentionIsAHighlight` | A notice counts, and a mention is no highlight |
+
+## Gaps of the checker
+
+Both are `todo` tests.
+
+- It permits a wiped server's 503 without a time limit (45800fd): `clients.test.js`, "a wiped server is catching up after an hour".
+- It excuses a repair from `unsent_event`, and does not compare the rest of the repair's content. A repair that also promotes a stranger passes: `repairs.test.js`, "a repair promotes a user".
+
+## Not reproduced
+
+These have no new test. The scenarios ran with `./weft scenario simulate` at 04a82c0, once each, and the generated ones with `--join-bodies 32`. A miss that was recorded on real servers may still occur there.
+
+| Record | Run | Result |
+|---|---|---|
+| Six servers on 32 kbit/s | `narrowband-12.json` cut to six servers, seeds 1 to 3 | 75 to 84 s, for 108 |
+| 24 kbit/s | `audit/radio-24k.json --seed 80123` | Passes |
+| One working pair | Generated networks 52 and 5007 | 48.9 s for 68, and 37.6 s for 60. Sites of 100 servers were not run |
+| Network 423, which a2508b1 removed from a test | Generated network 423 | 27.2 s |
+| Offers fill a link | Generated network 20267 | 58.6 s, for 60 |
+| `hostile-crashes` | `audit/hostile-crashes.json --seed 80107` | Passes, but the simulator has neither the HTTP API nor the checker |
+| Indivisible packs: no heal in 300 s | 6 + 6 servers, 256 kbit/s, 600 ms, one burst of 5,285 messages of 1,000 letters on each side, seeds 1 to 4 | 160 to 173 s, for a bound of about 160. The simulated TCP uses about 60% of this link, so the excess cannot be laid on the servers; it needs a real run |
+| Search tells `ß` from `ss` | `/search` for `STRASSE` | Finds `Straße` |
+
+## Not run
+
+`scale/backlog` and `scale/eight-sites`; forks that fill the heap; the six unrecorded seeds of the sweep; an operator's erasure that blocks replication or lapses; a member behind NAT that misses a
+metered joiner; the IDs that receipts, `/late` and heads confirm; a slow clock that makes messages late; `/keys/upload`; and the allowances of c59fb16, 2d7f5d9, d81ceb1, 0581804, 5f74569 and 75f6560.
