@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
@@ -53,8 +51,7 @@ public final class OfflinePackExport {
         Set<String> admittingServers = rights.getAdmittingServers();
         if (admittingServers.contains(serverName)
                 || (admittingServers.contains(replica.getLocalRoom().getServerName())
-                        && room.getServers().isFederated()
-                        && hasInvitedUser(replica, serverName))) {
+                        && rights.hasInvitedUser(serverName))) {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
             return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
         }
@@ -139,18 +136,6 @@ public final class OfflinePackExport {
         cursor = result.endPosition();
         Pack pack = result.pack();
         return pack == null ? null : PackCodec.encode(pack);
-    }
-
-    /** Returns whether a local user has invited a user of {@code serverName}, who needs the history to join. */
-    private static boolean hasInvitedUser(RoomReplica replica, String serverName) {
-        boolean[] invited = {false};
-        replica.getRoom()
-                .getCurrentState()
-                .forEach(event -> invited[0] |= event.getMembership() == Membership.INVITE
-                        && Identifiers.isUserOfServer(event.getStateKey(), serverName)
-                        && Identifiers.isUserOfServer(
-                                event.getSender(), replica.getLocalRoom().getServerName()));
-        return invited[0];
     }
 
     private static EventSet computeHeldEvents(Room room, List<Head> peerHeads, int[] heldPositions) {

@@ -140,6 +140,14 @@ final class ReadRights {
                 && room.getServers().isFederated();
     }
 
+    /** Returns whether an invited user of {@code serverName} {@link #mayJoin}. */
+    boolean hasInvitedUser(String serverName) {
+        boolean[] invited = {false};
+        state.forEach(event ->
+                invited[0] |= event.getMembership() == Membership.INVITE && mayJoin(serverName, event.getStateKey()));
+        return invited[0];
+    }
+
     void grantPast(String serverName, int position) {
         grantedPositions.put(serverName, position);
         version++;

@@ -1,0 +1,60 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bundles for server 2, which has no link. Servers 0 and 1 share a private room. */
+class BundleInviteeTest {
+    private final Fixture fixture = createFixture();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberCarriesTheRoomOfADepartedInviter(boolean isKicked) {
+        fixture.awaitEvent(0, fixture.setMembership(1, 2, "invite"));
+        EventId departure = fixture.setMembership(isKicked ? 0 : 1, 1, "leave");
+        fixture.awaitEvent(0, departure);
+        fixture.awaitEvent(1, departure);
+
+        carryBundle(1);
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+        carryBundle(0);
+        fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
+        BundleTransport.exchangeBundles(fixture, 2, 0);
+
+        assertThat(fixture.getMembership(0, 2)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void inviteOnAForkBeforeTheInvitersLeaveGetsNoRoom() {
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        fixture.splitNetwork(1);
+        fixture.getServer(1).setClockSkewMillis(-120_000);
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        fixture.setMembership(1, 2, "invite");
+        BundleTransport.exchangeBundles(fixture, 1, 0);
+        assertThat(fixture.getMembership(0, 2)).isEqualTo(Membership.INVITE);
+
+        carryBundle(0);
+
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+    }
+
+    private void carryBundle(int writerIndex) {
+        BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, writerIndex, 2, false));
+    }
+
+    private static Fixture createFixture() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.getNetwork().isolateServer(simulation.getServer(2));
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.awaitEvent(1, fixture.setJoinRule("invite"));
+        simulation.runFor(5000);
+        return fixture;
+    }
+}
