@@ -1,11 +1,11 @@
-# A JPEG color profile took 160 MiB
+# A JPEG color profile took up to 470 MiB
 
-Found by the tester of the overload fixes, with a profile of 3.8 MB whose ten tags name one table.
+Found by the tester of the overload fixes, with a profile of 3.8 MB whose ten tags name one table. The tester of the next fix did the same with 1,282 bytes, which declare a table and omit it.
 
-**Cause.** The first fix limited the profile's size, but the color engine expands a table once for each tag.
+**Cause.** The color engine allocates each declared table. Limits of 4 MiB and then of 4 KiB on the profile's size both failed.
 
-**Fix.** A profile over 4 KiB is hidden from the decoder. The RGB profiles of cameras and phones are smaller. No file is refused for its profile.
+**Fix.** The decoder sees no profile, as for PNG files. No file is refused for its profile.
 
-**Test.** `ThumbnailRendererTest.onlyASmallColorProfileReachesTheDecoder`.
+**Test.** `ThumbnailRendererTest.noColorProfileReachesTheDecoder`.
 
-**Cost.** The thumbnail of an image with a larger profile has uncorrected colors.
+**Cost.** The thumbnail of a wide-gamut photo is slightly less saturated than the photo.

@@ -16,7 +16,8 @@ import org.dunmore.weft.server.media.FileRangeInput.Range;
  *
  * @param hasSeveralScans whether the decoder keeps the coefficients of the whole image in memory
  * @param orientation the Exif orientation, from 1 to 8
- * @param decodedRanges the file without a large color profile
+ * @param decodedRanges the file without its color profile. The color engine allocates each table that a profile declares,
+ *     whatever the size of the profile
  */
 record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedRanges) {
     static final JpegHeader DEFAULT = new JpegHeader(false, 1, List.of(new Range(0, Long.MAX_VALUE)));
@@ -27,9 +28,6 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
     private static final int START_OF_SCAN = 0xFFDA;
     private static final int EXIF_SEGMENT = 0xFFE1;
     private static final int COLOR_PROFILE_SEGMENT = 0xFFE2;
-
-    /** Covers the RGB profiles of cameras and phones. The color engine expands a table once for each tag that names it. */
-    private static final int MAX_COLOR_PROFILE_BYTES = 4096;
 
     private static final int MAX_DECODED_RANGES = 256;
 
@@ -42,7 +40,6 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
     static JpegHeader read(ImageInputStream input) throws IOException {
         int orientation = 1;
         int sequentialComponentCount = -1;
-        int colorProfileBytes = 0;
         List<Range> otherRanges = new ArrayList<>();
         long rangeStart = 0;
         input.seek(2);
@@ -61,13 +58,10 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
             if (marker == START_OF_SCAN) {
                 otherRanges.add(new Range(rangeStart, Long.MAX_VALUE));
                 return new JpegHeader(
-                        Byte.toUnsignedInt(segment[0]) != sequentialComponentCount,
-                        orientation,
-                        colorProfileBytes > MAX_COLOR_PROFILE_BYTES ? otherRanges : DEFAULT.decodedRanges);
+                        Byte.toUnsignedInt(segment[0]) != sequentialComponentCount, orientation, otherRanges);
             } else if (marker == BASELINE_FRAME || marker == EXTENDED_FRAME) {
                 sequentialComponentCount = segment[5];
             } else if (marker == COLOR_PROFILE_SEGMENT) {
-                colorProfileBytes += segment.length;
                 if (segmentStart > rangeStart) {
                     otherRanges.add(new Range(rangeStart, segmentStart));
                     requireRule(otherRanges.size() < MAX_DECODED_RANGES, "JPEG color profile has too many parts");

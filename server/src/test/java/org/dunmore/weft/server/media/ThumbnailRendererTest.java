@@ -176,14 +176,14 @@ class ThumbnailRendererTest {
     }
 
     @Test
-    void onlyASmallColorProfileReachesTheDecoder() throws IOException {
+    void noColorProfileReachesTheDecoder() throws IOException {
         byte[] gray = encodeGrayJpeg();
         byte[] profile = ICC_Profile.getInstance(ColorSpace.CS_LINEAR_RGB).getData();
         int grayPixel = renderImage(gray, ThumbnailSize.CROP_96).getRGB(0, 0);
 
         assertThat(renderImage(addColorProfile(gray, profile), ThumbnailSize.CROP_96)
                         .getRGB(0, 0))
-                .isNotEqualTo(grayPixel);
+                .isEqualTo(grayPixel);
         assertThat(renderImage(addColorProfile(gray, Arrays.copyOf(profile, 60_000)), ThumbnailSize.CROP_96)
                         .getRGB(0, 0))
                 .isEqualTo(grayPixel);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -114,7 +115,7 @@ final class RoomUpdate {
         scan.readAtOnce(reader);
         // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
         timeline.addAll(scan.getEvents().stream()
-                .takeWhile(event -> event.position() >= since.position())
+                .takeWhile(event -> event.position() >= since.position() && !isHeldRemoval(event))
                 .toList()
                 .reversed());
         timeline.subList(0, state.countMisleadingEvents(timeline, endPosition)).clear();
@@ -220,7 +221,9 @@ final class RoomUpdate {
         }
         if (options.showsInTimeline(room.getId(), member)) {
             trailingEvents.add(member);
-        } else {
+        }
+        // No response follows in which the state could repeat an event that matrix-js-sdk holds and ignores.
+        if (heldEndPosition > 0 || !options.showsInTimeline(room.getId(), member)) {
             state.appendEvent(member);
         }
     }
@@ -321,6 +324,16 @@ final class RoomUpdate {
                 addRetraction(new Retractions.Retraction(target.getPosition(), position));
             }
         }
+    }
+
+    /** Returns whether the client may have got {@code event} in a leave section, such as the end of an invite. */
+    private boolean isHeldRemoval(RenderedEvent event) {
+        return event.position() < heldEndPosition
+                && event.type().equals(EventTypes.MEMBER)
+                && reader.viewer().userId().equals(event.stateKey())
+                && room.getState(room.getEvent(event.position()).getFrontierAfter())
+                                .getMembership(reader.viewer().userId())
+                        != Membership.JOIN;
     }
 
     private boolean isShown(int position) {

@@ -58,13 +58,12 @@ final class SyncResponse {
         joinedRooms.forEach(update -> update.write(syncOutput));
         output.endObject().beginObject("leave");
         leftRooms.forEach(update -> update.write(syncOutput));
+        // The state has the event too, because matrix-js-sdk does not apply a timeline event that it holds.
         closedRooms.forEach((roomId, event) -> {
             boolean isInTimeline = options.showsInTimeline(roomId, event);
             output.beginObject(roomId.toString())
                     .writeEvents("timeline", isInTimeline ? List.of(event.json()) : List.of())
-                    .writeEvents(
-                            options.useStateAfter() ? "state_after" : "state",
-                            options.useStateAfter() || !isInTimeline ? List.of(event.json()) : List.of())
+                    .writeEvents(options.useStateAfter() ? "state_after" : "state", List.of(event.json()))
                     .endObject();
         });
         invites.write(output.endObject());

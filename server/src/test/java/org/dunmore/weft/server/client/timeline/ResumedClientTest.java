@@ -93,6 +93,57 @@ class ResumedClientTest extends TwoServerRoom {
     }
 
     @Test
+    void windowOfARejoinHasNoEventThatALeaveSectionHad() {
+        SyncClient client = new SyncClient(alice, room);
+        alice.setMembership(room, alice, "leave");
+        client.catchUp();
+        creator.setMembership(room, alice, "invite");
+        client.catchUp();
+        alice.setMembership(room, alice, "leave");
+        client.catchUp();
+        alice.joinRoom(room);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("join");
+        assertThat(TestUser.listIds(client.timeline)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void clientThatHoldsItsBanAppliesItAgainAfterARestore() {
+        SyncClient client = new SyncClient(alice, room);
+        client.ignoresKnownEvents = true;
+        MemoryStore backup = west.copyStore();
+        EventId ban = creator.setMembership(room, alice, "ban");
+        healServers();
+        client.catchUp();
+        west.restartServer(backup);
+        client.catchUp();
+        healServers();
+        client.catchUp();
+
+        assertThat(TestUser.listIds(client.stateByKey.values())).contains(ban.toString());
+    }
+
+    @Test
+    @ExpectedToFail("a /messages token has a log position, but not the boot whose log that is")
+    void forwardPagesSkipNothingAfterARestore() {
+        MemoryStore backup = west.copyStore();
+        TestServer lateSource = east.forkServer();
+        List<String> lateTexts = lateSource.getUser("bob").sendTexts(room, "late", 5);
+        east.wallMillis = lateSource.wallMillis + 1000;
+        carol.sendTexts(room, "read", 5);
+        west.pullFrom(east, room);
+        List<JsonNode> events = new ArrayList<>();
+        String token = readForward("", 30, events);
+        west.restartServer(backup);
+        west.pullFrom(lateSource, room);
+        west.pullFrom(east, room);
+        readForward(token, 30, events);
+
+        assertThat(TestUser.listTexts(events)).containsAll(lateTexts);
+    }
+
+    @Test
     void leaveSectionEndsWithTheMemberEventAfterSyntheticRedactions() {
         bob.sendText(room, "void");
         SyncClient client = new SyncClient(bob, room);
