@@ -2,6 +2,7 @@
 import "./client/account.js";
 import "./client/attachments.js";
 import "./client/direct-rooms.js";
+import "./client/membership.js";
 import "./client/moderation.js";
 import "./client/outbox.js";
 import "./client/rooms.js";

@@ -3,6 +3,7 @@ import { session } from "./model/storage.js";
 import { store } from "./model/store.js";
 import { language } from "./text/translate.js";
 import { Application } from "./view/application.js";
+import { ignoreDoubleTaps } from "./view/double-tap.js";
 import { LoginForm } from "./view/login.js";
 import { h, render } from "./view/preact.js";
 
@@ -15,9 +16,10 @@ async function updateCachedPage() {
 
 addChangeListener(() => {
   Object.assign(document.documentElement, { lang: language.code, dir: language.direction });
-  render(h(session ? Application : LoginForm, { key: language.code }), document.body);
+  render(h(session ? Application : LoginForm, null), document.body);
   if (session) store.startRequests();
 });
+ignoreDoubleTaps();
 if (session) store.startUpdates();
 notifyChange();
 // Without a connection, the cached version keeps running.

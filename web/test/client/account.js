@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { ARABIC } from "../../src/main/text/ar.js";
 import { ENGLISH } from "../../src/main/text/en.js";
 import { FRENCH } from "../../src/main/text/fr.js";
-import { clickButton, PASSWORD, PHONE, saveScreenshot, submitLogin } from "../fixture.js";
+import { clickButton, DESKTOP, PASSWORD, PHONE, saveScreenshot, submitLogin, waitUntil } from "../fixture.js";
 import { pages, selectRoom } from "../pages.js";
 
 test("Enter registers, saving keeps the name, and a new password works", async () => {
@@ -75,4 +75,49 @@ test("each translation has the parameters of its English text", () => {
   for (const [key, entry] of Object.entries(ENGLISH)) {
     for (const table of [FRENCH, ARABIC]) assert.deepEqual(listParameters(table[key]), listParameters(entry), key);
   }
+});
+
+test("a retry of a password change whose response was lost succeeds, and a wrong password does not", async () => {
+  const [user] = await pages.registerUsers(0);
+  const page = await pages.logInUser(user);
+  await page.getByText("Account", { exact: true }).click();
+  await page.getByLabel("Display name").waitFor();
+  await page.getByLabel("Current password").fill("mistyped");
+  await page.getByLabel("New password").fill("battery staple");
+  await clickButton(page, "Change password");
+  await page.getByText("The current password is wrong.").waitFor();
+  await page.getByLabel("Current password").fill(PASSWORD);
+  page.link.dropsResponses = true;
+  await clickButton(page, "Change password");
+  await waitUntil("the other device is logged out", () =>
+    user.callApi("GET", "/account/whoami").then(
+      () => false,
+      (error) => error.message.includes("M_UNKNOWN_TOKEN"),
+    ),
+  );
+  page.link.setUp(false);
+  await page.locator("form").getByText("No connection").waitFor();
+  page.link.setUp(true);
+  await clickButton(page, "Change password");
+  await page.getByText("Your password is changed").waitFor();
+});
+
+test("a login form keeps its text in another language, and names the limit on attempts", async () => {
+  const page = await pages.openPage(pages.cluster.servers[0].client_url);
+  await page.getByLabel("User name").fill("half");
+  await clickButton(page, "Français");
+  assert.equal(await page.getByLabel("Nom d’utilisateur").inputValue(), "half");
+  await clickButton(page, "English");
+  // The servers of a test cluster have no rate limits.
+  await page.route("**/login", (route) => route.fulfill({ status: 429, json: { errcode: "M_LIMIT_EXCEEDED" } }));
+  await submitLogin(page, "half", "wrong");
+  await page.getByText("too many password attempts").waitFor();
+});
+
+test("a change of the language reaches the rows of the open room", async () => {
+  const [user] = await pages.registerUsers(0);
+  await user.sendText(await user.createRoom("Rows"), "text");
+  const page = await pages.openRoom(user, "Rows", DESKTOP);
+  await clickButton(page, "Français");
+  await page.locator(".message").getByText(FRENCH.remove).waitFor();
 });

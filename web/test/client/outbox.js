@@ -101,3 +101,12 @@ test("a silent loss of the connection is reported within 15 seconds", async () =
   await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 15_000);
   await page.locator("#offline").waitFor();
 });
+
+test("a link ends before the punctuation of any script", async () => {
+  const [user] = await pages.registerUsers(0);
+  const url = "https://example.org/مياه?q=1";
+  const texts = [`“${url}”`, `‘${url}’`, `${url}…`, `${url}。次の文`, `（${url}）`, `${url}።`, `${url}؟`];
+  await user.sendText(await user.createRoom("Links"), texts.join(" "));
+  const page = await pages.openRoom(user, "Links");
+  assert.deepEqual(await page.getByRole("link").allTextContents(), Array(texts.length).fill(url));
+});

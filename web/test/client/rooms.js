@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, saveScreenshot } from "../fixture.js";
+import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
 import { confirmAction, findMessage, findPerson, pages, sendText } from "../pages.js";
 
 const MARKUP = '<img src=x onerror="window.isCompromised=true"><script>window.isCompromised=true</script>';
@@ -101,4 +101,68 @@ test("hostile text stays text and stays inside its message", async () => {
   }
   const insertMarkup = page.evaluate((markup) => document.body.insertAdjacentHTML("beforeend", markup), MARKUP);
   await assert.rejects(insertMarkup, /TrustedHTML/);
+});
+
+test("a retry after a lost response opens the room that the first request created", async () => {
+  const [user] = await pages.registerUsers(0);
+  const countRooms = async () => (await user.callApi("GET", "/joined_rooms")).joined_rooms.length;
+  const page = await pages.logInUser(user);
+  await page.getByText("Create a room").click();
+  await page.getByLabel("Room name").fill("Retried");
+  await page.getByLabel("Public address").fill("retried");
+  page.link.dropsResponses = true;
+  await clickButton(page, "Create");
+  await waitUntil("the room exists", async () => (await countRooms()) === 1);
+  page.link.setUp(false);
+  await page.locator("form").getByText("No connection").waitFor();
+  page.link.setUp(true);
+  await clickButton(page, "Create");
+  await page.getByRole("heading", { name: "Retried" }).waitFor();
+  assert.equal(await countRooms(), 1);
+});
+
+test("a double tap or a double click declines one of several invites", async () => {
+  const [owner, user] = await pages.registerUsers(0, 0);
+  for (const name of ["A", "B", "C"]) await owner.callApi("POST", "/createRoom", { name, invite: [user.id] });
+  const page = await pages.logInUser(user);
+  const buttons = page.getByRole("button", { name: "Decline" });
+  const box = await buttons.first().boundingBox();
+  const point = { x: box.x + box.width / 2, y: box.y + box.height / 2 };
+  const devTools = await page.context().newCDPSession(page);
+  // Explicit timestamps make it a double tap, however long the machine takes to remove the first invite.
+  const sendTap = async (timestamp) => {
+    await devTools.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [point], timestamp });
+    await devTools.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp });
+  };
+  const startSeconds = Date.now() / 1000;
+  await sendTap(startSeconds);
+  await buttons.nth(2).waitFor({ state: "detached" });
+  await sendTap(startSeconds + 0.4);
+  await page.mouse.move(point.x, point.y);
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await owner.callApi("POST", "/createRoom", { name: "D", invite: [user.id] });
+  await page.getByText("D", { exact: true }).waitFor();
+  assert.deepEqual(await page.locator("#room-list bdi").allTextContents(), ["B", "C", "D"]);
+});
+
+test("a search for rooms in a split names the server that it could not ask", async (context) => {
+  const [user, remote] = await pages.registerUsers(0, 1);
+  await user.createRoom("Shared", remote);
+  const page = await pages.openRoom(user, "Shared");
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await sendText(page, "anyone there?");
+  await page.locator("#unreachable-summary").waitFor();
+  await waitUntil("the server has recorded the outage", async () => {
+    const headers = { authorization: `Bearer ${user.accessToken}` };
+    const response = await fetch(`${user.serverUrl}/_weft/client/v1/servers`, { headers });
+    return (await response.json()).servers.length === 0;
+  });
+  await clickButton(page, "All rooms");
+  await page.getByText("Join a room").click();
+  await page.getByLabel("Find public rooms").fill("no such name");
+  await clickButton(page, "Search");
+  await page.getByText(`No answer from ${pages.cluster.servers[1].name}`).waitFor();
+  assert.equal(await page.getByText("No room found").count(), 0);
 });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
-import { pages, readTexts } from "../pages.js";
+import { pages, readTexts, waitUntilOnScreen } from "../pages.js";
 
 test("search pages through messages, shows their context, applies a redaction, and finds a person", async () => {
   const [writer, reader] = await pages.registerUsers(0, 1);
@@ -29,10 +29,22 @@ test("search pages through messages, shows their context, applies a redaction, a
   await result.waitFor({ state: "detached" });
 
   await clickButton(page, "العربية");
-  await page.getByText("البحث عن رسائل وأشخاص").click();
   await panel.getByRole("searchbox").fill("اسعاف");
   await clickButton(panel, "بحث");
   await panel.locator("li", { hasText: writer.id }).waitFor();
   assert.deepEqual(await readTexts(page, "#search"), ["وصلت سيارة الإسعاف"]);
   await saveScreenshot(page, "search");
+});
+
+test("opening a search result shows that message", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Archive");
+  await user.sendText(roomId, "generator manual");
+  await user.sendNumbered(roomId, "later", 300);
+  const page = await pages.logInUser(user);
+  await page.getByText("Search messages and people").click();
+  await page.getByLabel("Words or a name").fill("generator");
+  await clickButton(page, "Search");
+  await clickButton(page, "Open");
+  await waitUntilOnScreen(page, "generator manual");
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { clickButton, saveScreenshot, waitUntil } from "../fixture.js";
-import { findMessage, pages, readTexts, selectRoom, waitForBadge, waitUntilOnScreen } from "../pages.js";
+import { findMessage, pages, readTexts, selectRoom, sendText, waitForBadge, waitUntilOnScreen } from "../pages.js";
 
 const LATE_DELAY_MILLIS = 10_000;
 const MAX_ROWS = 200;
@@ -158,4 +158,55 @@ test("after a heal the page points to a late message, and lists and labels 1,200
   await findMessage(bulkPage, "report 1.")
     .getByText(/Arrived .* late/)
     .waitFor();
+});
+
+test("a queued message leaves unread what arrived before it, and a later one marks that as read", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Queued", writer);
+  const page = await pages.openRoom(reader, "Queued");
+  page.link.setUp(false);
+  await sendText(page, "queued");
+  await writer.sendNumbered(roomId, "message", 1100);
+  page.link.setUp(true);
+  await findMessage(page, "queued").getByText("Remove").waitFor();
+  await page.reload();
+  await page.getByText("↑ 1,100 unread messages").waitFor();
+  await waitForBadge(page, "1,100");
+  await sendText(page, "answer");
+  await waitForBadge(page, "");
+});
+
+test("removed messages do not hide the unread ones after them", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Removed", writer);
+  for (let number = 0; number < 25; number++) {
+    const { event_id: eventId } = await writer.sendText(roomId, "spam");
+    await writer.callApi("PUT", `/rooms/${roomId}/redact/${eventId}/${number}`, {});
+  }
+  await writer.sendNumbered(roomId, "message", 100);
+  const page = await pages.openRoom(reader, "Removed");
+  await page.getByText("↑ 100 unread messages").click();
+  await page.locator(".divider + .message", { hasText: "message 1." }).waitFor();
+  await waitForBadge(page, "100");
+});
+
+test("offline, a message sent from far back is on the screen, and missing unread messages are announced", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const longId = await reader.createRoom("Long", writer);
+  const badgeId = await reader.createRoom("Badge", writer);
+  await writer.sendNumbered(longId, "message", 300);
+  const page = await pages.openRoom(reader, "Badge");
+  await selectRoom(page, "Long");
+  await page.getByText("↑ 300 unread messages").click();
+  await waitUntilOnScreen(page, "message 1.");
+  // A change of the power levels outdates the loaded window.
+  await reader.callApi("PUT", `/rooms/${badgeId}/state/m.room.power_levels`, {});
+  await writer.sendText(badgeId, "unread");
+  await waitForBadge(page, "1,300");
+  page.link.setUp(false);
+  await page.locator("#offline").waitFor();
+  await sendText(page, "from far back");
+  await waitUntilOnScreen(page, "from far back");
+  await selectRoom(page, "Badge");
+  await page.locator("#timeline + .edge").getByText("More messages need a connection.").waitFor();
 });

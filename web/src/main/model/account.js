@@ -1,3 +1,4 @@
+/** @import { TextKey } from "../text/translate.js" */
 import { InputError } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { toText } from "./events.js";
@@ -16,6 +17,18 @@ function createCredentials(user, password) {
 }
 
 /**
+ * Returns the error to show after a request that checks a password.
+ * @param {unknown} error
+ * @param {number} refusalStatus the request's status for a wrong password
+ * @param {TextKey} refusalKey
+ */
+function explainPasswordError(error, refusalStatus, refusalKey) {
+  const { status } = requireApiError(error);
+  if (status === 429) return new InputError("tooManyAttempts");
+  return status === refusalStatus ? new InputError(refusalKey) : error;
+}
+
+/**
  * @param {string} user
  * @param {string} password
  */
@@ -23,7 +36,7 @@ export async function logIn(user, password) {
   try {
     startSession(await callApi("POST", "/login", { ...createCredentials(user, password), ...DEVICE_OPTIONS }));
   } catch (error) {
-    throw requireApiError(error).status === 403 ? new InputError("wrongLogin") : error;
+    throw explainPasswordError(error, 403, "wrongLogin");
   }
 }
 
@@ -73,12 +86,16 @@ export function setDisplayName(name) {
  * @param {string} newPassword
  */
 export async function changePassword(currentPassword, newPassword) {
+  /** @param {string} password */
+  const sendRequest = (password) =>
+    callApi("POST", "/account/password", { new_password: newPassword, auth: createCredentials(ownUserId, password) });
   try {
-    await callApi("POST", "/account/password", {
-      new_password: newPassword,
-      auth: createCredentials(ownUserId, currentPassword),
+    await sendRequest(currentPassword).catch((error) => {
+      if (requireApiError(error).status !== 401) throw error;
+      // An earlier request whose response was lost may have set the new password. The browser also repeats requests.
+      return sendRequest(newPassword);
     });
   } catch (error) {
-    throw requireApiError(error).status === 401 ? new InputError("wrongPassword") : error;
+    throw explainPasswordError(error, 401, "wrongPassword");
   }
 }

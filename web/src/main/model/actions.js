@@ -1,9 +1,12 @@
 /** @import { Room } from "./room.js" */
 /** @import { TextKey } from "../text/translate.js" */
-import { callApi, createTransactionId, encodePath } from "./api.js";
-import { getServerName, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { getServerName, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE } from "./events.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
+
+/** @type {Map<string, string>} the transaction ID of each unconfirmed creation of a room, by its options as JSON */
+const creationIdsByOptions = new Map();
 
 /** An error in what the user typed. */
 export class InputError extends Error {
@@ -52,7 +55,24 @@ export async function createRoom(name, aliasText) {
   const alias = visibleText ? parseAddress("#", visibleText) : undefined;
   if (alias && alias.serverName !== getServerName(ownUserId)) throw new InputError("invalidRoomAddress");
   const publicOptions = alias && { visibility: "public", room_alias_name: alias.localPart };
-  store.selectRoom((await callApi("POST", "/createRoom", { name: name.trim(), ...publicOptions })).room_id);
+  store.selectRoom(await requestRoomCreation({ name: name.trim(), ...publicOptions }));
+}
+
+/**
+ * Returns the ID of the new room. A retry with the same `options` returns the room of a request whose response was lost.
+ * @param {object} options the body of /createRoom
+ * @returns {Promise<string>}
+ */
+export async function requestRoomCreation(options) {
+  const key = JSON.stringify(options);
+  const transactionId = creationIdsByOptions.get(key) ?? createTransactionId();
+  creationIdsByOptions.set(key, transactionId);
+  const response = await callApi("POST", "/createRoom", {
+    ...options,
+    "org.dunmore.weft.transaction_id": transactionId,
+  });
+  creationIdsByOptions.delete(key);
+  return response.room_id;
 }
 
 /**
@@ -78,7 +98,10 @@ export function leaveRoom(room) {
  * @param {Room} room
  */
 export async function forgetRoom(room) {
-  await callApi("POST", encodePath`/rooms/${room.id}/forget`, {});
+  await callApi("POST", encodePath`/rooms/${room.id}/forget`, {}).catch((error) => {
+    // Only the page has a room that the sync no longer lists.
+    if (!room.isFromCache || requireApiError(error).isTemporary()) throw error;
+  });
   for (const message of store.outbox.listMessages(room)) store.outbox.removeMessage(message);
   for (const upload of store.uploads.listUploads(room.id)) store.uploads.removeUpload(upload);
   room.setDraft("");
@@ -95,6 +118,21 @@ export function changeMembership(room, action, userId, reason = "") {
     user_id: userId,
     reason: reason.trim() || undefined,
   });
+}
+
+/**
+ * @param {Room} room
+ * @param {string} userId
+ */
+export async function inviteUser(room, userId) {
+  try {
+    await changeMembership(room, "invite", userId);
+  } catch (error) {
+    if (requireApiError(error).status !== 403) throw error;
+    const member = await fetchOptional(encodePath`/rooms/${room.id}/state/${MEMBER_TYPE}/${userId}`);
+    if (member?.membership === "join") throw new InputError("alreadyMember");
+    throw member?.membership === "ban" ? new InputError("inviteeIsBanned") : error;
+  }
 }
 
 /**

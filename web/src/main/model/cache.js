@@ -21,6 +21,7 @@ export function saveRoom(room) {
     id: room.id,
     section: room.section,
     heroIds: room.heroIds,
+    isJoinCanceled: room.isJoinCanceled,
     state: [...STATE_TYPES.flatMap((type) => room.state.listEvents(type)), ...members],
     timeline,
     unreadCount: room.unread.count,
@@ -42,6 +43,7 @@ export function loadRooms() {
       const room = new Room(entry.id, entry.section);
       room.isFromCache = true;
       room.heroIds = entry.heroIds;
+      room.isJoinCanceled = entry.isJoinCanceled === true;
       room.state.applyEvents(entry.state);
       Object.assign(room.timeline, entry.timeline);
       room.unread.count = entry.unreadCount;

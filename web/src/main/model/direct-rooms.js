@@ -1,5 +1,5 @@
 /** @import { Room } from "./room.js" */
-import { InputError, startJoin } from "./actions.js";
+import { InputError, requestRoomCreation, startJoin } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId } from "./storage.js";
@@ -57,13 +57,9 @@ async function joinDirectRoom(userId) {
   return (await isPrivateWith(room.id, userId)) ? room.id : undefined;
 }
 
-/**
- * @param {string} userId
- * @returns {Promise<string>}
- */
-async function createDirectRoom(userId) {
-  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId] };
-  return (await callApi("POST", "/createRoom", options)).room_id;
+/** @param {string} userId */
+function createDirectRoom(userId) {
+  return requestRoomCreation({ preset: "trusted_private_chat", is_direct: true, invite: [userId] });
 }
 
 /**

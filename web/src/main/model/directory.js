@@ -30,8 +30,10 @@ export class DirectorySearch {
   /** @param {string} text part of a room's name, topic or address, or of a server's name; empty for all rooms */
   async startSearch(text) {
     const term = text.trim().toLowerCase();
-    /** @type {string[]} */
-    const serverNames = [getServerName(ownUserId), ...(await callApi("GET", "/_weft/client/v1/servers")).servers];
+    /** @type {{servers: string[], unreachable: string[]}} */
+    const { servers, unreachable } = await callApi("GET", "/_weft/client/v1/servers");
+    this.failedServerNames = unreachable;
+    const serverNames = [getServerName(ownUserId), ...servers];
     const queries = serverNames.map((serverName) => ({ serverName, term: serverName.startsWith(term) ? "" : term }));
     this.remainingQueries = queries.sort((a, b) => a.term.length - b.term.length);
     await this.continueSearch();

@@ -101,7 +101,12 @@ export class Outbox {
     }
     try {
       const path = encodePath`/rooms/${roomId}/send/m.room.message/${transactionId}`;
-      const content = { ...(message.attachment ?? { msgtype: "m.text", body: text }), [ID_PROPERTY]: transactionId };
+      const content = {
+        ...(message.attachment ?? { msgtype: "m.text", body: text }),
+        [ID_PROPERTY]: transactionId,
+        // A queued message can reach the server after others that the user has not seen.
+        "org.dunmore.weft.keeps_unread": true,
+      };
       const eventId = (await this.#findEarlierCopy(message)) ?? (await callApi("PUT", path, content)).event_id;
       this.#updateMessage(message, { eventId, failure: undefined });
     } catch (error) {

@@ -122,6 +122,26 @@ export class RoomState {
     return this.getPowerLevel(ownUserId) >= requiredLevel;
   }
 
+  /** Returns the users whom the power levels make moderators, in the room or not, except its creators. */
+  listPromotedUserIds() {
+    return Object.keys(this.getContent(POWER_TYPE).users ?? {}).filter(
+      (userId) => this.hasPower(userId, "ban") && this.getPowerLevel(userId) < Infinity,
+    );
+  }
+
+  /**
+   * Returns whether the user's level is above that of every possible user of a server.
+   * @param {string} serverName
+   */
+  outranksServer(serverName) {
+    const create = this.getEvent("m.room.create");
+    const { users = {}, users_default: defaultLevel = 0 } = this.getContent(POWER_TYPE);
+    const levels = [toText(create?.sender), ...(create?.content.additional_creators ?? []), ...Object.keys(users)]
+      .filter((userId) => getServerName(userId) === serverName)
+      .map((userId) => this.getPowerLevel(userId));
+    return this.getPowerLevel(ownUserId) > Math.max(defaultLevel, ...levels);
+  }
+
   /** Returns whether other members would have no moderator if the user left. It needs all members. */
   isLastModerator() {
     const others = this.listUserIds("join").filter((userId) => userId !== ownUserId);

@@ -3,6 +3,7 @@ import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
 import { LateMessages } from "./late.js";
+import { ModerationHistory } from "./moderation.js";
 import { RoomNetwork } from "./network.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId, readValue, writeValue } from "./storage.js";
@@ -27,11 +28,15 @@ export class Room {
   late = new LateMessages(this);
   /** @type {RoomNetwork} */
   network = new RoomNetwork(this);
+  /** @type {ModerationHistory} */
+  moderation = new ModerationHistory(this);
   membersTask = new Task();
   /** @type {string[]} the users after whom an unnamed room is named */
   heroIds = [];
   /** Increases whenever earlier events may have been hidden or revealed. */
   historyRevision = 0;
+  /** Whether state resolution has dropped the user's join. */
+  isJoinCanceled = false;
   /** Whether the room came from the cache, and no sync has confirmed it yet. */
   isFromCache = false;
   /** Whether the room may differ from its entry in the cache. */
@@ -66,6 +71,19 @@ export class Room {
     return this.state.getEvent(MEMBER_TYPE, ownUserId);
   }
 
+  /**
+   * Returns why the user is out of a room of the section "leave", or undefined after their own leave or the end of an
+   * invite. A room with a cause stays listed until the user dismisses it.
+   */
+  getRemovalCause() {
+    const { event_id: eventId, sender = ownUserId, content, unsigned } = this.getOwnMemberEvent() ?? {};
+    const previousMembership = unsigned?.prev_content?.membership;
+    if (this.isJoinCanceled) return "canceledJoin";
+    if (content?.membership === "ban") return eventId === this.moderation.liftedBanId ? "unban" : "ban";
+    if (sender === ownUserId || previousMembership === "invite") return undefined;
+    return previousMembership === "ban" ? "unban" : "kick";
+  }
+
   /** @param {string} text */
   setDraft(text) {
     this.draftText = text;
@@ -77,8 +95,11 @@ export class Room {
     notifyChange();
   }
 
-  /** @param {Record<string, any>} update the room's part of a sync response */
-  applySync(update) {
+  /**
+   * @param {Section} section
+   * @param {Record<string, any>} update the room's part of a sync response
+   */
+  applySync(section, update) {
     if (this.isFromCache) {
       this.historicState = this.state;
       this.state = new RoomState();
@@ -106,6 +127,8 @@ export class Room {
     }
     this.membersTask.isStale ||= update.timeline?.limited === true;
     this.state.applyEvents(stateEvents);
+    if (section === "leave") this.#applyDeparture(events);
+    this.section = section;
     this.state.applyRedactions(events);
     this.historicState.applyRedactions(events);
     this.heroIds = update.summary?.["m.heroes"] ?? this.heroIds;
@@ -124,6 +147,16 @@ export class Room {
     const { chunk } = await callApi("GET", encodePath`/rooms/${this.id}/members`);
     const concurrentEvents = this.state.listEvents(MEMBER_TYPE).filter((event) => !knownEvents.has(event));
     this.state.applyEvents([...chunk, ...concurrentEvents]);
+  }
+
+  /**
+   * The state of a former room ends at the departure, but its timeline ends with the user's current member event.
+   * @param {MatrixEvent[]} events
+   */
+  #applyDeparture(events) {
+    this.state.applyEvents(events.filter((event) => event.type === MEMBER_TYPE && event.state_key === ownUserId));
+    const isSynthetic = this.getOwnMemberEvent()?.unsigned?.["org.dunmore.weft.synthetic"] === true;
+    this.isJoinCanceled = isSynthetic && (this.isJoinCanceled || this.section === "join");
   }
 
   /**

@@ -6,7 +6,6 @@ import { notifyChange } from "./changes.js";
 import { Joins } from "./joins.js";
 import { Outbox } from "./outbox.js";
 import { Room } from "./room.js";
-import { ownUserId } from "./storage.js";
 import { SyncLoop } from "./sync.js";
 import { Uploads } from "./upload-queue.js";
 
@@ -64,6 +63,25 @@ class Store {
     this.selectPanel("chat");
   }
 
+  /**
+   * @param {Room} room
+   * @param {string} eventId
+   */
+  selectEvent(room, eventId) {
+    this.selectRoom(room.id);
+    room.timeline.jumpToEvent(eventId);
+  }
+
+  /**
+   * Shows the end of `room` after the user has written there. Without a connection the unread messages may be missing
+   * from the screen, so they stay unread.
+   * @param {Room} room
+   */
+  handleOwnMessage(room) {
+    room.timeline.jumpToEvent("");
+    if (room.unread.count > 0 && !this.sync.failure) room.unread.markAllRead();
+  }
+
   /** @param {string} panel */
   selectPanel(panel) {
     this.panel = panel;
@@ -88,11 +106,12 @@ class Store {
     room.isDirty = true;
     if (room.isFromCache || this.sync.failure?.status === 0) return;
     if (this.panel === "chat" || room.section !== "join") room.timeline.startRequests();
-    if (room.section !== "join") return;
+    if (room.section !== "join") return room.moderation.startBanRequest();
     room.network.startRequests();
     if (this.panel === "chat") {
       room.unread.recordViewport();
       room.late.startLabelRequest();
+      room.moderation.startTargetRequest();
     }
     if (this.panel === "people") room.startMembersRequest();
     // The list is also loaded in advance, once the room is idle, so that it can be read without a connection.
@@ -111,7 +130,10 @@ class Store {
     // A large initial sync takes several responses. It has ended when one confirms no further room.
     const unconfirmedRooms = this.#listUnconfirmedRooms();
     if (this.hasSynced && unconfirmedRooms.length === unconfirmedCount) {
-      for (const room of unconfirmedRooms) this.removeRoom(room.id);
+      for (const room of unconfirmedRooms) {
+        if (room.isJoinCanceled || room.draftText || this.#hasUnsentMessages(room)) room.section = "leave";
+        else this.removeRoom(room.id);
+      }
     }
     this.hasSynced = true;
   }
@@ -126,15 +148,17 @@ class Store {
     // A new join or invite comes with the full state, which replaces the known one.
     const room =
       knownRoom && (knownRoom.section === section || section === "leave") ? knownRoom : new Room(roomId, section);
-    room.section = section;
-    room.applySync(update);
+    room.applySync(section, update);
     this.search?.applyTimeline(roomId, update.timeline?.events ?? []);
     this.rooms.set(roomId, room);
-    // After a kick or a ban, the room stays listed with the cause until the user dismisses it.
-    const hasLeft = section === "leave" && (room.getOwnMemberEvent()?.sender ?? ownUserId) === ownUserId;
-    const hasUnsent =
-      this.uploads.listUploads(roomId).length > 0 || this.outbox.listMessages(room).some(({ eventId }) => !eventId);
-    if (hasLeft && !hasUnsent) this.removeRoom(roomId);
+    if (section === "leave" && !room.getRemovalCause() && !this.#hasUnsentMessages(room)) this.removeRoom(roomId);
+  }
+
+  /** @param {Room} room */
+  #hasUnsentMessages(room) {
+    return (
+      this.uploads.listUploads(room.id).length > 0 || this.outbox.listMessages(room).some(({ eventId }) => !eventId)
+    );
   }
 
   #listUnconfirmedRooms() {

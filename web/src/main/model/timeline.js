@@ -1,6 +1,6 @@
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { Room } from "./room.js" */
-import { callApi, encodePath, fetchOptional } from "./api.js";
+import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { applyRedactions, MEMBER_TYPE, MESSAGE_TYPES, SEAL_TYPE } from "./events.js";
 import { Task } from "./task.js";
@@ -88,7 +88,8 @@ export class Timeline {
   jumpToEvent(eventId) {
     const isLoaded = eventId ? this.findIndex(eventId) >= 0 : !this.edges.f;
     this.jumpTarget = isLoaded ? undefined : eventId;
-    if (isLoaded) this.anchor = createAnchor(eventId);
+    // The end of the window has the unsent messages, which must be visible even if the newest events cannot be loaded.
+    if (isLoaded || !eventId) this.anchor = createAnchor(eventId);
     notifyChange();
   }
 
@@ -242,7 +243,11 @@ export class Timeline {
     const page = await callApi(
       "GET",
       encodePath`/rooms/${this.#room.id}/messages?dir=${direction}&limit=${PAGE_SIZE}&filter=${FILTER}&from=${token}`,
-    );
+    ).catch((error) => {
+      // A user who was banned while invited, or whose join was canceled, may read nothing.
+      if (this.#room.section === "leave" && requireApiError(error).status === 403) return { chunk: [] };
+      throw error;
+    });
     this.#room.historicState.applyEvents(page.state ?? []);
     return {
       events: direction === "b" ? page.chunk.reverse() : page.chunk,

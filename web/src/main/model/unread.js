@@ -61,8 +61,6 @@ export class UnreadTracker {
       if (index <= this.lastArrival.index) continue;
       this.lastArrival = { eventId: event.event_id, index };
       if (isMessage(event) && event.sender !== ownUserId) this.#addMessage(event);
-      // The server's count restarts at the user's own message. The receipt must follow, because it bounds the list.
-      else if (isMessage(event) && event.unsigned?.transaction_id && previousCount > 0) this.markAllRead();
     }
     if (this.count === 0) {
       this.#dropMessages(Math.max(this.#readIndex, ...events.slice(-MAX_TRACKED_MESSAGES).map(getArrivalIndex)));
@@ -115,7 +113,7 @@ export class UnreadTracker {
       this.dividerId = first.event_id;
       notifyChange();
     }
-    const hasSeenBothEnds = !timeline.anchor && (!first || first !== firstUnseen);
+    const hasSeenBothEnds = !timeline.anchor && !timeline.edges.f && (!first || first !== firstUnseen);
     if (this.#hasAllMessages ? !firstUnseen : hasSeenBothEnds) this.markAllRead();
   }
 
@@ -147,15 +145,31 @@ export class UnreadTracker {
     const roomId = this.#room.id;
     const { lastArrival } = this;
     const range = await callApi("GET", encodePath`/_weft/client/v1/rooms/${roomId}/unread`);
-    const page = await callApi(
-      "GET",
-      encodePath`/rooms/${roomId}/messages?dir=f&limit=${MAX_TRACKED_MESSAGES}&filter=${FILTER}&from=${range.from}`,
-    );
+    const { messages, isComplete } = await fetchFirstMessages(roomId, range.from);
     if (lastArrival === this.lastArrival || range.last_arrival_index > this.lastArrival.index) {
       this.lastArrival = { eventId: range.last_event_id, index: range.last_arrival_index };
     }
-    this.#messages = page.chunk.filter((/** @type {MatrixEvent} */ event) => !isRedacted(event));
-    this.#hasAllMessages = page.chunk.length < MAX_TRACKED_MESSAGES && page.chunk.length >= this.count;
+    this.#messages = messages;
+    this.#hasAllMessages = isComplete && messages.length >= this.count;
     this.#dropMessages(this.#readIndex);
   }
+}
+
+/**
+ * Returns up to MAX_TRACKED_MESSAGES messages of other users from `token` on, and whether there are no more. It skips
+ * redacted ones, which are not unread.
+ * @param {string} roomId
+ * @param {string} token
+ */
+async function fetchFirstMessages(roomId, token) {
+  const path = encodePath`/rooms/${roomId}/messages?dir=f&limit=${MAX_TRACKED_MESSAGES}&filter=${FILTER}`;
+  /** @type {MatrixEvent[]} */
+  const messages = [];
+  for (let from = token; from && messages.length < MAX_TRACKED_MESSAGES; ) {
+    /** @type {{chunk: MatrixEvent[], end?: string}} */
+    const page = await callApi("GET", path + encodePath`&from=${from}`);
+    messages.push(...page.chunk.filter((event) => !isRedacted(event)));
+    from = page.end ?? "";
+  }
+  return { messages: messages.slice(0, MAX_TRACKED_MESSAGES), isComplete: messages.length < MAX_TRACKED_MESSAGES };
 }

@@ -55,7 +55,7 @@ export const ARABIC = {
   showContext: "عرض الرسائل المجاورة",
   formerRoom: "غرفة غادرتها",
   noRoomFound: "لم يُعثر على غرفة في الخوادم التي شملها البحث.",
-  serversDidNotAnswer: "لا استجابة من {servers}.",
+  serversDidNotAnswer: "لا استجابة من {servers}، فقد تنقص هذه القائمة بعض الغرف.",
   directoryEntry: "الأعضاء: {count} · {server}",
   createRoom: "إنشاء غرفة",
   create: "إنشاء",
@@ -71,6 +71,9 @@ export const ARABIC = {
   youWereBanned: "حظرك {user} من {room}.",
   youWereKicked: "أخرجك {user} من {room}.",
   youLeft: "لم تعد في {room}.",
+  youWereUnbanned: "رُفع الحظر عنك في {room}. يمكنك العودة إن كانت الغرفة عامة أو تلقيت دعوة.",
+  yourJoinWasCanceled: "ألغى تغيير متعارض على خادم آخر عضويتك في {room}. اطلب دعوة جديدة.",
+  yourDraft: "نصك غير المرسل: {text}",
   reasonGiven: "السبب: {reason}",
   forgetRoom: "إزالة من قائمتي",
 
@@ -84,7 +87,7 @@ export const ARABIC = {
   edit: "تعديل",
   discard: "حذف",
   remove: "إزالة",
-  confirmRemove: "هل تريد إزالة رسالة {user} هذه لدى الجميع في {room}؟",
+  confirmRemove: "هل تريد إزالة رسالة {user} هذه من {room}؟ قد يحتفظ من لم يعد في الغرفة بنسخته.",
   heldByAll: "تم الحفظ؛ لدى كل الخوادم ({count})",
   heldBySome: "تم الحفظ؛ لدى {holders} من أصل {count} من الخوادم",
   heldByAtLeast: "تم الحفظ؛ لدى {holders} على الأقل من أصل {count} من الخوادم",
@@ -119,6 +122,7 @@ export const ARABIC = {
   noticeSealed: "حجب {user} رسائل {target}",
   noticeAutoSealed: "أخفى {user} رسائل {target} التي تتحايل على العقوبة",
   noticeUnsealed: "رفع {user} الحجب عن {target}",
+  noticeCanceled: "أُلغي بسبب تغيير متعارض",
   noticeUnknown: "أرسل {user} حدثًا يتعذر عرضه في هذه الصفحة",
 
   // Network and late messages
@@ -167,6 +171,8 @@ export const ARABIC = {
   confirmWithdraw: "هل تريد سحب دعوة {target} إلى {room}؟",
   kick: "إخراج",
   confirmKick: "هل تريد إخراج {target} من {room}؟ يمكنه العودة إن كانت الغرفة عامة أو تلقى دعوة.",
+  kickEndsRights: "يُنهي هذا أيضًا صلاحيات الإشراف لديه.",
+  kickKeepsRights: "سيعود مشرفًا إن رجع إلى الغرفة، ولا يمكنك تغيير ذلك.",
   ban: "حظر",
   confirmBan: "هل تريد حظر {target} من {room}؟ ما يكتبه قبل وصول الحظر إلى خادمه سيُسلَّم، إلا إذا حجبته أيضًا.",
   unban: "رفع الحظر",
@@ -177,6 +183,8 @@ export const ARABIC = {
   confirmUnseal: "هل تريد رفع الحجب عن {target} في {room}؟ ستظهر رسائله المخفية.",
   leaveRoom: "مغادرة الغرفة",
   confirmLeave: "هل تريد مغادرة {room}؟",
+  lastModeratorCannotPromote:
+    "أنت آخر مشرف، ولا تسمح رتبتك بتعيين مشرف آخر. من دونك لن يستطيع أحد إزالة الرسائل أو الأشخاص.",
   lastModerator: "أنت آخر مشرف. من دونك لن يستطيع أحد إزالة الرسائل أو الأشخاص. عيّن مشرفًا آخر أولًا.",
 
   // Errors
@@ -193,6 +201,7 @@ export const ARABIC = {
   unexpectedError: "حدث خطأ غير متوقع. إن تكرر فأبلغ مسؤول الخادم.",
   wrongLogin: "اسم المستخدم أو كلمة المرور غير صحيحة.",
   wrongPassword: "كلمة المرور الحالية غير صحيحة.",
+  tooManyAttempts: "جرت محاولات كثيرة لإدخال كلمة المرور. انتظر دقيقة ثم أعد المحاولة.",
   missingToken: "أدخل رمز التسجيل الذي يعطيه مسؤول الخادم.",
   wrongToken: "رمز التسجيل خاطئ أو منتهي الصلاحية أو مستنفد.",
   registrationClosed: "لا يسمح هذا الخادم بالتسجيل. اطلب حسابًا من المسؤول عنه.",
@@ -200,6 +209,8 @@ export const ARABIC = {
   invalidUserName: "يتكون اسم المستخدم من حروف لاتينية وأرقام ونقاط وشرطات فقط، دون مسافات.",
   invalidUserId: "اكتب عنوان الشخص بالصيغة \u2066@name:server\u2069.",
   ownUserId: "هذا عنوانك أنت.",
+  alreadyMember: "هذا الشخص موجود في الغرفة بالفعل.",
+  inviteeIsBanned: "هذا الشخص محظور من الغرفة. يجب أن يرفع مشرف الحظر عنه أولًا.",
   invalidRoomAddress: "عنوان الغرفة كلمة واحدة دون مسافات، مثل water.",
   addressInUse: "هذا العنوان لغرفة أخرى.",
   joinIsRunning: "ما زال انضمامك إلى هذه المحادثة جاريًا. ستظهر في قائمتك.",

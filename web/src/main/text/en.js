@@ -52,7 +52,7 @@ export const ENGLISH = {
   showContext: "Show nearby messages",
   formerRoom: "A room that you left",
   noRoomFound: "No room found on the servers searched.",
-  serversDidNotAnswer: "No answer from {servers}.",
+  serversDidNotAnswer: "No answer from {servers}, so rooms may be missing from this list.",
   directoryEntry: { one: "{count} member · {server}", other: "{count} members · {server}" },
   createRoom: "Create a room",
   create: "Create",
@@ -68,6 +68,10 @@ export const ENGLISH = {
   youWereBanned: "{user} banned you from {room}.",
   youWereKicked: "{user} removed you from {room}.",
   youLeft: "You are no longer in {room}.",
+  youWereUnbanned: "Your ban from {room} is lifted. You can join again if it is public or you are invited.",
+  yourJoinWasCanceled:
+    "A conflicting change on another server canceled your membership of {room}. Ask for a new invite.",
+  yourDraft: "Your unsent text: {text}",
   reasonGiven: "Reason: {reason}",
   forgetRoom: "Remove from my list",
 
@@ -81,7 +85,7 @@ export const ENGLISH = {
   edit: "Edit",
   discard: "Discard",
   remove: "Remove",
-  confirmRemove: "Remove this message by {user} for everyone in {room}?",
+  confirmRemove: "Remove this message by {user} from {room}? People who are no longer in the room may keep their copy.",
   heldByAll: "Saved; held by all {count} servers",
   heldBySome: "Saved; held by {holders} of {count} servers",
   heldByAtLeast: "Saved; held by at least {holders} of {count} servers",
@@ -111,6 +115,7 @@ export const ENGLISH = {
   noticeSealed: "{user} sealed {target}",
   noticeAutoSealed: "{user} hid the evading messages of {target}",
   noticeUnsealed: "{user} unsealed {target}",
+  noticeCanceled: "Canceled by a conflicting change",
   noticeUnknown: "{user} sent an event that this page cannot show",
 
   // Network and late messages
@@ -159,6 +164,8 @@ export const ENGLISH = {
   confirmWithdraw: "Withdraw the invite of {target} to {room}?",
   kick: "Kick",
   confirmKick: "Remove {target} from {room}? They can join again if the room is public or they are invited.",
+  kickEndsRights: "This also ends their moderator rights.",
+  kickKeepsRights: "They will be a moderator again if they return. You cannot change that.",
   ban: "Ban",
   confirmBan:
     "Ban {target} from {room}? What they write before the ban reaches their server is still delivered, unless you also seal them.",
@@ -171,6 +178,8 @@ export const ENGLISH = {
   confirmUnseal: "Unseal {target} in {room}? Their hidden messages will appear.",
   leaveRoom: "Leave room",
   confirmLeave: "Leave {room}?",
+  lastModeratorCannotPromote:
+    "You are the last moderator, and your rank cannot appoint another. Without you, nobody can remove messages or people.",
   lastModerator:
     "You are the last moderator. Without you, nobody can remove messages or people. Make someone else a moderator first.",
 
@@ -188,6 +197,7 @@ export const ENGLISH = {
   unexpectedError: "This failed unexpectedly. If it happens again, tell your server's operator.",
   wrongLogin: "The user name or the password is wrong.",
   wrongPassword: "The current password is wrong.",
+  tooManyAttempts: "There were too many password attempts. Wait a minute, and try again.",
   missingToken: "Enter the registration token from your server's operator.",
   wrongToken: "The registration token is wrong, expired or used up.",
   registrationClosed: "This server does not allow registration. Ask its operator for an account.",
@@ -195,6 +205,8 @@ export const ENGLISH = {
   invalidUserName: "A user name has only the letters a to z, digits, dots and hyphens, and no spaces.",
   invalidUserId: "Type the person's address as @name:server.",
   ownUserId: "This is your own address.",
+  alreadyMember: "This person is already in the room.",
+  inviteeIsBanned: "This person is banned from the room. A moderator must unban them first.",
   invalidRoomAddress: "A room address is one word without spaces, such as water.",
   addressInUse: "Another room has this address.",
   joinIsRunning: "You are still joining this chat. It will appear in your list.",

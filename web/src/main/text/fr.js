@@ -56,7 +56,7 @@ export const FRENCH = {
   showContext: "Afficher les messages voisins",
   formerRoom: "Un salon que vous avez quitté",
   noRoomFound: "Aucun salon trouvé sur les serveurs consultés.",
-  serversDidNotAnswer: "Pas de réponse de {servers}.",
+  serversDidNotAnswer: "Pas de réponse de {servers} : des salons peuvent manquer dans cette liste.",
   directoryEntry: { one: "{count} membre · {server}", other: "{count} membres · {server}" },
   createRoom: "Créer un salon",
   create: "Créer",
@@ -72,6 +72,11 @@ export const FRENCH = {
   youWereBanned: "{user} vous a banni de {room}.",
   youWereKicked: "{user} vous a retiré de {room}.",
   youLeft: "Vous n’êtes plus dans {room}.",
+  youWereUnbanned:
+    "Votre bannissement de {room} est levé. Vous pouvez revenir si le salon est public ou sur invitation.",
+  yourJoinWasCanceled:
+    "Une modification contradictoire sur un autre serveur a annulé votre adhésion à {room}. Demandez une nouvelle invitation.",
+  yourDraft: "Votre texte non envoyé : {text}",
   reasonGiven: "Motif : {reason}",
   forgetRoom: "Retirer de ma liste",
 
@@ -85,7 +90,8 @@ export const FRENCH = {
   edit: "Modifier",
   discard: "Abandonner",
   remove: "Supprimer",
-  confirmRemove: "Supprimer ce message de {user} pour tout le monde dans {room} ?",
+  confirmRemove:
+    "Supprimer ce message de {user} dans {room} ? Les personnes qui ne sont plus dans le salon peuvent en garder une copie.",
   heldByAll: "Enregistré ; présent sur les {count} serveurs",
   heldBySome: "Enregistré ; présent sur {holders} des {count} serveurs",
   heldByAtLeast: "Enregistré ; présent sur au moins {holders} des {count} serveurs",
@@ -116,6 +122,7 @@ export const FRENCH = {
   noticeSealed: "{user} a masqué {target}",
   noticeAutoSealed: "{user} a masqué les messages de {target} qui contournent sa sanction",
   noticeUnsealed: "{user} ne masque plus {target}",
+  noticeCanceled: "Annulé par une modification contradictoire",
   noticeUnknown: "{user} a envoyé un événement que cette page ne peut pas afficher",
 
   // Network and late messages
@@ -167,6 +174,8 @@ export const FRENCH = {
   confirmWithdraw: "Retirer l’invitation de {target} à {room} ?",
   kick: "Expulser",
   confirmKick: "Expulser {target} de {room} ? Cette personne pourra revenir si le salon est public ou sur invitation.",
+  kickEndsRights: "Cela met aussi fin à ses droits de modération.",
+  kickKeepsRights: "Cette personne retrouvera ses droits de modération si elle revient. Vous ne pouvez pas l’empêcher.",
   ban: "Bannir",
   confirmBan:
     "Bannir {target} de {room} ? Ce que cette personne écrit avant que son serveur l’apprenne sera livré, sauf si vous la masquez aussi.",
@@ -179,6 +188,8 @@ export const FRENCH = {
   confirmUnseal: "Ne plus masquer {target} dans {room} ? Ses messages masqués apparaîtront.",
   leaveRoom: "Quitter le salon",
   confirmLeave: "Quitter {room} ?",
+  lastModeratorCannotPromote:
+    "Vous êtes le dernier modérateur, et votre rang ne permet pas d’en nommer un autre. Sans vous, personne ne pourra supprimer de message ni expulser quelqu’un.",
   lastModerator:
     "Vous êtes le dernier modérateur. Sans vous, personne ne pourra supprimer de message ni expulser quelqu’un. Nommez d’abord un autre modérateur.",
 
@@ -196,6 +207,7 @@ export const FRENCH = {
   unexpectedError: "Une erreur inattendue s’est produite. Si elle se répète, prévenez le responsable du serveur.",
   wrongLogin: "Le nom d’utilisateur ou le mot de passe est incorrect.",
   wrongPassword: "Le mot de passe actuel est incorrect.",
+  tooManyAttempts: "Il y a eu trop de tentatives de mot de passe. Attendez une minute et réessayez.",
   missingToken: "Saisissez le code d’inscription fourni par le responsable du serveur.",
   wrongToken: "Le code d’inscription est incorrect, expiré ou épuisé.",
   registrationClosed: "Ce serveur n’accepte pas les inscriptions. Demandez un compte à son responsable.",
@@ -204,6 +216,8 @@ export const FRENCH = {
     "Un nom d’utilisateur ne contient que les lettres de a à z, des chiffres, des points et des tirets, sans espaces.",
   invalidUserId: "Saisissez l’adresse de la personne sous la forme @nom:serveur.",
   ownUserId: "C’est votre propre adresse.",
+  alreadyMember: "Cette personne est déjà dans le salon.",
+  inviteeIsBanned: "Cette personne est bannie du salon. Un modérateur doit d’abord lever son bannissement.",
   invalidRoomAddress: "Une adresse de salon est un seul mot sans espaces, par exemple eau.",
   addressInUse: "Un autre salon a déjà cette adresse.",
   joinIsRunning: "Vous êtes en train de rejoindre cette discussion. Elle apparaîtra dans votre liste.",

@@ -17,7 +17,7 @@ export function Composer({ room }) {
     if (!room.draftText.trim()) return;
     store.outbox.addMessage(room.id, room.draftText);
     room.setDraft("");
-    room.timeline.jumpToEvent("");
+    store.handleOwnMessage(room);
   };
   /** @param {KeyboardEvent} event */
   const handleKey = (event) => {

@@ -5,8 +5,13 @@ import { getText } from "../text/translate.js";
 import { Attachment, getFileName } from "./attachment.js";
 import { h } from "./preact.js";
 
-/** A web address without the punctuation after it. It excludes invisible characters, so a link's text is its target. */
-const LINK = /(https?:\/\/(?:[^\s\p{C}<>"()]|\([^\s\p{C}<>"()]*\))+(?<![.,;:!?'\]»،؛؟]))/iu;
+/** It excludes invisible characters, so a link's text is its target, and the marks that no space needs to follow. */
+const LINK_CHARACTER = String.raw`[^\s\p{C}<>"()“”„«»‹›…—。、，．！？；：（）「」『』【】《》〈〉።፣]`;
+/** A web address without the punctuation after it. */
+const LINK = new RegExp(
+  String.raw`(https?://(?:${LINK_CHARACTER}|\(${LINK_CHARACTER}*\))+(?<![\p{Terminal_Punctuation}\p{Quotation_Mark}\]]))`,
+  "iu",
+);
 
 /**
  * The content of a message. It is the only component that depends on the message's type.

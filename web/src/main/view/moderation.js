@@ -2,7 +2,7 @@
 /** @import { TextKey } from "../text/translate.js" */
 /** @import { Confirmation } from "./dialog.js" */
 import { changeMembership, setModerator, setSealed } from "../model/actions.js";
-import { getServerName, POWER_TYPE, SEAL_TYPE } from "../model/events.js";
+import { POWER_TYPE } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { getText } from "../text/translate.js";
 import { Button } from "./controls.js";
@@ -27,6 +27,12 @@ export function renderUserActions(room, userId) {
   const isModerator = state.hasPower(userId, "ban");
   /** @param {"kick" | "ban" | "unban"} change */
   const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
+  /** @param {string} reason */
+  const kickUser = async (reason) => {
+    // A power level outlasts a kick, and would apply again after a join.
+    if (isModerator && canSetPower) await setModerator(room, userId, false);
+    await changeMembership(room, "kick", userId, reason);
+  };
   return renderButtons(room, userId, [
     canSetPower &&
       !isModerator &&
@@ -53,8 +59,9 @@ export function renderUserActions(room, userId) {
       membership === "join" && {
         label: "kick",
         questionKey: "confirmKick",
+        warning: isModerator ? getText(canSetPower ? "kickEndsRights" : "kickKeepsRights") : undefined,
         asksReason: true,
-        action: createAction("kick"),
+        action: kickUser,
       },
     canBan &&
       membership !== "ban" && {
@@ -73,7 +80,7 @@ export function renderUserActions(room, userId) {
  * @param {string} name
  */
 export function renderServerActions(room, name) {
-  const canSeal = room.state.hasPower(ownUserId, "ban") && name !== getServerName(ownUserId);
+  const canSeal = room.state.hasPower(ownUserId, "ban") && room.state.outranksServer(name);
   return canSeal && renderButtons(room, name, listSealActions(room, "server", name));
 }
 
@@ -84,7 +91,6 @@ export function renderServerActions(room, name) {
  * @returns {(ModerationAction | false)[]}
  */
 function listSealActions(room, scope, target) {
-  if (!room.state.canSendState(SEAL_TYPE)) return [];
   const kind = room.state.getSealKind(scope, target);
   return [
     kind !== "manual" && {

@@ -11,16 +11,19 @@ const SEAL_KEYS = /** @type {const} */ ({
 });
 
 /** The row of a change of membership or of a seal. */
-export const Notice = memoizeComponent((/** @type {{event: MatrixEvent}} */ { event }) => {
-  const target = toText(event.state_key).replace(/^(user|server):/, "");
-  const reason = toText(event.content.reason);
-  return h(
-    "li",
-    { class: "notice detail", "data-event-id": event.event_id },
-    getText(selectTextKey(event), { user: event.sender, target }),
-    reason && h("p", null, getText("reasonGiven", { reason })),
-  );
-});
+export const Notice = memoizeComponent(
+  (/** @type {{event: MatrixEvent, isCanceled: boolean}} */ { event, isCanceled }) => {
+    const target = toText(event.state_key).replace(/^(user|server):/, "");
+    const reason = toText(event.content.reason);
+    return h(
+      "li",
+      { class: "notice detail", "data-event-id": event.event_id },
+      getText(selectTextKey(event), { user: event.sender, target }),
+      isCanceled && h("p", { class: "label warning" }, getText("noticeCanceled")),
+      reason && h("p", null, getText("reasonGiven", { reason })),
+    );
+  },
+);
 
 /**
  * @param {MatrixEvent} event

@@ -1,8 +1,8 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
-import { changeMembership, leaveRoom, parseUserId } from "../model/actions.js";
+import { inviteUser, leaveRoom, parseUserId } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
-import { getServerName } from "../model/events.js";
+import { getServerName, POWER_TYPE } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
@@ -24,8 +24,14 @@ const SEAL_LABELS = /** @type {const} */ ({ none: false, automatic: "labelAutoSe
 export function PeoplePanel({ room }) {
   const { state } = room;
   const [searchText, setSearchText] = useState("");
-  // The target of a seal stays listed after it has left, so that the seal can be lifted.
-  const userIds = [...new Set([...state.listUserIds("join", "invite", "ban"), ...state.listSealTargets("user")])];
+  // The target of a seal and a moderator stay listed after they have left, so that they can be unsealed or demoted.
+  const userIds = [
+    ...new Set([
+      ...state.listUserIds("join", "invite", "ban"),
+      ...state.listSealTargets("user"),
+      ...state.listPromotedUserIds(),
+    ]),
+  ];
   const serverNames = [...new Set([...userIds.map(getServerName), ...state.listSealTargets("server")])];
   const matchingIds = userIds.filter((userId) =>
     `${userId} ${state.getDisplayName(userId)}`.toLowerCase().includes(searchText),
@@ -40,7 +46,7 @@ export function PeoplePanel({ room }) {
     state.hasPower(ownUserId, "invite") &&
       h(
         Form,
-        { label: "invite", action: ({ user }) => changeMembership(room, "invite", parseUserId(user)) },
+        { label: "invite", action: ({ user }) => inviteUser(room, parseUserId(user)) },
         h(UserField, { label: "invitePerson" }),
       ),
     h(Field, { label: "findPerson", name: "search", type: "search", onInput: handleSearch }),
@@ -86,6 +92,7 @@ function renderPerson(room, userId) {
         state.hasPower(userId, "ban") && "labelModerator",
         membership === "invite" && "labelInvited",
         membership === "invite" && (INVITE_LABELS[delivery?.state ?? ""] ?? false),
+        membership === "leave" && "notMember",
         membership === "ban" && "labelBanned",
         SEAL_LABELS[state.getSealKind("user", userId)],
       ]),
@@ -122,9 +129,10 @@ function renderLabels(keys) {
 /** @param {Room} room */
 async function confirmLeave(room) {
   if (!room.membersTask.isCurrent()) await room.loadMembers();
+  const warningKey = room.state.canSendState(POWER_TYPE) ? "lastModerator" : "lastModeratorCannotPromote";
   showConfirmation({
     question: getText("confirmLeave", { room: getRoomTitle(room) }),
-    warning: room.state.isLastModerator() ? getText("lastModerator") : undefined,
+    warning: room.state.isLastModerator() ? getText(warningKey) : undefined,
     label: "leaveRoom",
     action: () => leaveRoom(room),
   });

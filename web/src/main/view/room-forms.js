@@ -10,6 +10,7 @@ import { Fragment, h, useState } from "./preact.js";
 import { renderJoinState } from "./room-list.js";
 
 const MAX_SUGGESTIONS = 20;
+const MAX_LISTED_SERVERS = 10;
 
 export function CreateRoomForm() {
   return h(
@@ -92,11 +93,13 @@ export function RoomFinder() {
 /** @param {DirectorySearch} search */
 function renderSearch(search) {
   const { roomsById, failedServerNames, remainingQueries, isRunning } = search;
+  const failedCount = failedServerNames.length;
+  const servers =
+    failedServerNames.slice(0, MAX_LISTED_SERVERS).join(", ") + (failedCount > MAX_LISTED_SERVERS ? "…" : "");
   return [
     h("ul", { id: "directory", class: "rows" }, [...roomsById.values()].map(renderPublicRoom)),
-    !isRunning && roomsById.size === 0 && h("p", { class: "detail" }, getText("noRoomFound")),
-    failedServerNames.length > 0 &&
-      h("p", { class: "detail" }, getText("serversDidNotAnswer", { servers: failedServerNames.join(", ") })),
+    !isRunning && roomsById.size + failedCount === 0 && h("p", { class: "detail" }, getText("noRoomFound")),
+    failedCount > 0 && h("p", { class: "note warning" }, getText("serversDidNotAnswer", { servers })),
     remainingQueries.length > 0 && h(Button, { label: "searchMore", action: () => search.continueSearch() }),
   ];
 }

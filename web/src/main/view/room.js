@@ -21,6 +21,13 @@ const PANELS = /** @type {const} */ ([
   { name: "people", component: PeoplePanel },
 ]);
 
+const REMOVAL_KEYS = /** @type {const} */ ({
+  ban: "youWereBanned",
+  unban: "youWereUnbanned",
+  kick: "youWereKicked",
+  canceledJoin: "yourJoinWasCanceled",
+});
+
 /** @param {{room: Room}} props */
 export function RoomView({ room }) {
   const isJoined = room.section === "join";
@@ -68,13 +75,14 @@ function ChatPanel({ room }) {
 /** @param {{room: Room}} props */
 function RemovalNotice({ room }) {
   const { sender = ownUserId, content = {} } = room.getOwnMemberEvent() ?? {};
-  const reason = toText(content.reason);
-  const causeKey = content.membership === "ban" ? "youWereBanned" : "youWereKicked";
+  const cause = room.getRemovalCause();
+  const reason = cause === "unban" ? "" : toText(content.reason);
   return h(
     "div",
     { id: "removal", class: "banner error stack", role: "alert" },
-    h("p", null, getText(sender === ownUserId ? "youLeft" : causeKey, { user: sender, room: getRoomTitle(room) })),
+    h("p", null, getText(cause ? REMOVAL_KEYS[cause] : "youLeft", { user: sender, room: getRoomTitle(room) })),
     reason && h("p", null, getText("reasonGiven", { reason })),
+    room.draftText && h("p", null, getText("yourDraft", { text: room.draftText })),
     h(Button, { label: "forgetRoom", action: () => forgetRoom(room) }),
   );
 }

@@ -79,7 +79,7 @@ function renderResult(search, result) {
       "div",
       { class: "actions" },
       !result.hasContext && h(Button, { label: "showContext", action: () => search.loadContext(result) }),
-      room && h(Button, { label: "open", action: () => store.selectRoom(room.id) }),
+      room && h(Button, { label: "open", action: () => store.selectEvent(room, result.eventId) }),
     ),
   );
 }

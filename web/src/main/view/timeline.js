@@ -15,6 +15,8 @@ import { renderUpload } from "./upload.js";
 export function TimelineView({ room }) {
   const { timeline } = room;
   const edgeKey = store.sync.failure ? "moreNeedsConnection" : "loading";
+  const lacksUnread =
+    store.sync.failure && room.unread.count > 0 && !timeline.isCurrent() && timeline.events.length > 0;
   return h(
     "section",
     { id: "chat-panel" },
@@ -24,10 +26,9 @@ export function TimelineView({ room }) {
       h("p", { class: "edge detail" }, getText(timeline.edges.b ? edgeKey : "startOfHistory")),
       h("ol", { id: "timeline", "aria-live": timeline.anchor ? "off" : "polite" }, [
         ...timeline.events.flatMap((event) => renderRows(room, event)),
-        ...store.outbox.listMessages(room).map((message) => renderOutgoingMessage(room, message)),
-        ...store.uploads.listUploads(room.id).map(renderUpload),
+        ...renderUnsentRows(room),
       ]),
-      timeline.edges.f && h("p", { class: "edge detail" }, getText(edgeKey)),
+      (timeline.edges.f || lacksUnread) && h("p", { class: "edge detail" }, getText(edgeKey)),
     ),
     renderCues(room),
   );
@@ -39,7 +40,8 @@ export function TimelineView({ room }) {
  * @returns {import("preact").ComponentChild[]}
  */
 function renderRows(room, event) {
-  if (!isMessage(event)) return [h(Notice, { key: event.event_id, event })];
+  if (!isMessage(event))
+    return [h(Notice, { key: event.event_id, event, isCanceled: room.moderation.isCanceled(event) })];
   const delivery = event.sender === ownUserId && {
     ...room.network.getHolders(event),
     serverCount: room.network.status?.server_count,
@@ -47,6 +49,17 @@ function renderRows(room, event) {
   const row = renderMessage(room, event, { arrivalTime: room.late.arrivalTimesById.get(event.event_id), ...delivery });
   if (event.event_id !== room.unread.dividerId) return [row];
   return [h("li", { key: "divider", class: "divider" }, getText("newMessages")), row];
+}
+
+/**
+ * The key of each row is its transaction ID, which sorts by the time of its creation.
+ * @param {Room} room
+ */
+function renderUnsentRows(room) {
+  return [
+    ...store.outbox.listMessages(room).map((message) => renderOutgoingMessage(room, message)),
+    ...store.uploads.listUploads(room.id).map(renderUpload),
+  ].sort((a, b) => (a.key < b.key ? -1 : 1));
 }
 
 /**

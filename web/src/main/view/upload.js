@@ -20,7 +20,7 @@ export const CAN_RECORD = Boolean(navigator.mediaDevices && globalThis.MediaReco
  */
 function sendFile(room, file, voiceMillis) {
   store.uploads.addUpload(room.id, file, voiceMillis);
-  room.timeline.jumpToEvent("");
+  store.handleOwnMessage(room);
 }
 
 /** @param {{label: import("../text/translate.js").TextKey, symbol: string, action: () => void}} props */

@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.search.UserSearch;
+import org.dunmore.weft.server.client.status.BanQueries;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
 import org.dunmore.weft.server.client.timeline.TimelineApi;
@@ -66,7 +67,7 @@ public final class ClientApi {
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
-        new CreateRoomEndpoint(context, memberships, aliases, directory).addRoutes(routes);
+        new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
         new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
         new SendEndpoints(routes, rooms, transactions, memberships, aliases, this::getView).addRoutes();
 
@@ -87,6 +88,7 @@ public final class ClientApi {
         timeline = new TimelineApi(
                 context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
         timeline.addRoutes(router);
+        new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();
     }

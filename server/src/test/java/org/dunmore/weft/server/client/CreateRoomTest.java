@@ -16,6 +16,15 @@ class CreateRoomTest {
     private final User amal = server.registerUser("amal");
 
     @Test
+    void repeatedTransactionReturnsTheSameRoomToItsDeviceOnly() {
+        String body = "{'org.dunmore.weft.transaction_id':'1'}";
+        String roomId = amal.createRoom(body);
+        assertThat(amal.createRoom(body)).isEqualTo(roomId);
+        assertThat(amal.createRoom(body.replace('1', '2'))).isNotEqualTo(roomId);
+        assertThat(server.registerUser("bo").createRoom(body)).isNotEqualTo(roomId);
+    }
+
+    @Test
     void eventsFollowTheOrderOfTheSpecification() {
         String roomId = amal.createRoom(
                 "{'visibility':'public','room_alias_name':'water','name':'Water','topic':'Wells',"

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,6 +29,27 @@ class StatusTest {
         for (String path : List.of("/status", "/late", "/late_times?indexes=1", "/unread", "/holders/" + eventId)) {
             outsider.get(prefix + path).assertError(403, "M_FORBIDDEN");
         }
+    }
+
+    @Test
+    void onlyTheUsersOwnServerLearnsWhetherABanStands() {
+        String path = "/rooms/" + roomId;
+        amal.post(path + "/ban", "{'user_id':'@bo:b.test'}").assertOk();
+        assertThat(queryBan("b.test", roomId)).isEqualTo("{\"banned\":true}");
+        amal.post(path + "/unban", "{'user_id':'@bo:b.test'}").assertOk();
+        assertThat(queryBan("b.test", roomId)).isEqualTo("{\"banned\":false}");
+        assertThat(queryBan("c.test", roomId)).contains("M_NOT_FOUND");
+        assertThat(queryBan("b.test", "malformed")).contains("M_INVALID_PARAM");
+        amal.get(prefix + "/ban").assertBody("{'banned':false}");
+        server.registerUser("outsider").get(prefix + "/ban").assertError(404, "M_NOT_FOUND");
+    }
+
+    private String queryBan(String origin, String queriedRoomId) {
+        String query = "{'type':'ban','origin':'b.test','user_id':'@bo:b.test','room_id':'" + queriedRoomId + "'}";
+        return new String(
+                server.gateway.queryHandler.apply(
+                        origin, query.replace('\'', '"').getBytes(UTF_8)),
+                UTF_8);
     }
 
     @Test

@@ -19,10 +19,13 @@ public final class RemoteQueries {
 
     public RemoteQueries(ServerContext context) {
         this.context = context;
-        context.gateway().setQueryHandler((_, request) -> JsonFields.serializeValue(answerPeer(request)));
+        context.gateway().setQueryHandler((origin, request) -> JsonFields.serializeValue(answerPeer(origin, request)));
     }
 
-    /** Sets the function that answers queries of {@code type}. It throws {@link MatrixException} if it has no answer. */
+    /**
+     * Sets the function that answers queries of {@code type}. It throws {@link MatrixException} if it has no answer. The
+     * property {@code origin} of its argument is the authenticated name of the server that asks.
+     */
     public void addHandler(String type, Function<JsonFields, ObjectNode> handler) {
         handlers.put(type, handler);
     }
@@ -37,9 +40,10 @@ public final class RemoteQueries {
         if (!Identifiers.isServerName(serverName)) {
             throw MatrixException.createInvalidParameterError("the server name is malformed");
         }
-        JsonFields query = new JsonFields(arguments.put("type", type));
+        arguments.put("type", type);
         if (serverName.equals(context.serverName())) {
-            return CompletableFuture.completedFuture(resultParser.apply(new JsonFields(runQuery(query))));
+            return CompletableFuture.completedFuture(
+                    resultParser.apply(new JsonFields(runQuery(serverName, arguments))));
         }
         return context.gateway()
                 .sendQuery(serverName, JsonFields.serializeValue(arguments))
@@ -59,16 +63,16 @@ public final class RemoteQueries {
                 });
     }
 
-    private ObjectNode answerPeer(byte[] request) {
+    private ObjectNode answerPeer(String origin, byte[] request) {
         try {
-            return runQuery(
-                    new JsonFields(Objects.requireNonNullElseGet(Json.parseObject(request), JsonFields::createObject)));
+            return runQuery(origin, Objects.requireNonNullElseGet(Json.parseObject(request), JsonFields::createObject));
         } catch (MatrixException e) {
             return JsonFields.createObject().put("errcode", e.getErrorCode());
         }
     }
 
-    private ObjectNode runQuery(JsonFields query) {
+    private ObjectNode runQuery(String origin, ObjectNode arguments) {
+        JsonFields query = new JsonFields(arguments.put("origin", origin));
         Function<JsonFields, ObjectNode> handler = handlers.get(query.getString("type"));
         if (handler == null) {
             throw MatrixException.createInvalidParameterError("unknown query type");

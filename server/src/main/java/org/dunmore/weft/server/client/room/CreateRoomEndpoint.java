@@ -6,6 +6,7 @@ import java.util.List;
 import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
@@ -26,13 +27,19 @@ public final class CreateRoomEndpoint {
     private final Memberships memberships;
     private final Aliases aliases;
     private final RoomDirectory directory;
+    private final Transactions transactions;
 
     public CreateRoomEndpoint(
-            ServerContext context, Memberships memberships, Aliases aliases, RoomDirectory directory) {
+            ServerContext context,
+            Memberships memberships,
+            Aliases aliases,
+            RoomDirectory directory,
+            Transactions transactions) {
         this.context = context;
         this.memberships = memberships;
         this.aliases = aliases;
         this.directory = directory;
+        this.transactions = transactions;
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -41,6 +48,11 @@ public final class CreateRoomEndpoint {
 
     private Response createRoom(SessionRouter routes, Request request, Session session) {
         JsonFields body = JsonFields.parseBody(request);
+        String transactionId = body.findString("org.dunmore.weft.transaction_id", Identifiers.MAX_BYTES);
+        String createdRoomId = transactionId == null ? null : transactions.findCreatedRoomId(session, transactionId);
+        if (createdRoomId != null) {
+            return Response.fromJson(JsonFields.createObject().put("room_id", createdRoomId));
+        }
         boolean isPublished = RoomDirectory.isPublic(body, false);
         String aliasName = body.getString("room_alias_name", "");
         String alias = aliasName.isEmpty() ? null : "#" + aliasName + ":" + context.serverName();
@@ -60,6 +72,9 @@ public final class CreateRoomEndpoint {
         events.subList(1, events.size()).forEach(event -> context.rooms().authorEvent(room, event));
         if (alias != null) {
             aliases.storeAlias(alias, room.getId(), session.userId());
+        }
+        if (transactionId != null) {
+            transactions.storeCreatedRoom(session, transactionId, room);
         }
         if (isPublished) {
             directory.setPublished(room.getId(), true);

@@ -38,7 +38,7 @@ public final class Transactions {
 
     /** Returns the log position of the event that {@code transaction} created in {@code room}, or -1. */
     int findPosition(Room room, Transaction transaction) {
-        byte[] value = store.get(createKey(room, transaction));
+        byte[] value = store.get(createKey(room.getNumber(), transaction));
         return value == null ? -1 : new ByteReader(value).readVarint();
     }
 
@@ -63,9 +63,22 @@ public final class Transactions {
         return event;
     }
 
+    /** Returns the ID of the room that the device created with {@code transactionId}, or null. */
+    @Nullable
+    String findCreatedRoomId(Session session, String transactionId) {
+        byte[] value = store.get(createCreationKey(session, transactionId));
+        return value == null ? null : new ByteReader(value).readTrustedString();
+    }
+
+    void storeCreatedRoom(Session session, String transactionId, Room room) {
+        store.put(
+                createCreationKey(session, transactionId),
+                new ByteWriter(64).writeString(room.getId().toString()).toByteArray());
+    }
+
     private void storeTransaction(Room room, Transaction transaction, int position) {
         store.put(
-                createKey(room, transaction),
+                createKey(room.getNumber(), transaction),
                 new ByteWriter(5).writeVarint(position).toByteArray());
         store.put(
                 Table.EVENT_TRANSACTIONS.createKey(room.getNumber(), position),
@@ -75,11 +88,16 @@ public final class Transactions {
                         .toByteArray());
     }
 
-    private static byte[] createKey(Room room, Transaction transaction) {
+    /** The room number is unknown to a repeated request, so it is 0. No send has this endpoint. */
+    private static byte[] createCreationKey(Session session, String transactionId) {
+        return createKey(0, new Transaction(session, "createRoom", transactionId));
+    }
+
+    private static byte[] createKey(int roomNumber, Transaction transaction) {
         return Table.TRANSACTIONS
                 .startKey()
                 .writeVarint(transaction.session().deviceNumber())
-                .writeVarint(room.getNumber())
+                .writeVarint(roomNumber)
                 .writeString(transaction.endpoint())
                 .writeString(transaction.id())
                 .toByteArray();

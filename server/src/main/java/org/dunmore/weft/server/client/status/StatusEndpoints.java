@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -182,17 +181,18 @@ public final class StatusEndpoints {
                 .put("last_arrival_index", lastPosition));
     }
 
-    /** Lists the other servers that are not known to be unreachable, connected ones first. */
+    /** Lists the other servers, connected ones first, and apart from them those that are known to be unreachable. */
     private Response listServers(Request request) {
         var _ = routes.authenticateRequest(request);
-        return Response.fromJson(Map.of(
-                "servers",
-                context.gateway().getPeerStatuses().stream()
-                        .filter(peer -> peer.connected() || !reachability.hasOutage(peer.name()))
-                        .sorted(Comparator.comparing((PeerStatus peer) -> !peer.connected())
-                                .thenComparing(PeerStatus::name))
-                        .map(PeerStatus::name)
-                        .toList()));
+        ObjectNode response = JsonFields.createObject();
+        ArrayNode servers = response.putArray("servers");
+        ArrayNode unreachable = response.putArray("unreachable");
+        context.gateway().getPeerStatuses().stream()
+                .sorted(Comparator.comparing((PeerStatus peer) -> !peer.connected())
+                        .thenComparing(PeerStatus::name))
+                .forEach(peer -> (peer.connected() || !reachability.hasOutage(peer.name()) ? servers : unreachable)
+                        .add(peer.name()));
+        return Response.fromJson(response);
     }
 
     private static int findJoinPosition(Room room, String userId) {

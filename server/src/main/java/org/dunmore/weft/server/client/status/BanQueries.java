@@ -1,0 +1,84 @@
+package org.dunmore.weft.server.client.status;
+
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Tells a user whether their ban still stands. A server without a member receives no unban, so it asks the server that
+ * wrote the ban. The answer is unverified, and changes no state.
+ */
+public final class BanQueries {
+    private static final String QUERY_TYPE = "ban";
+
+    private final ServerContext context;
+    private final RemoteQueries queries;
+
+    public BanQueries(ServerContext context, RemoteQueries queries) {
+        this.context = context;
+        this.queries = queries;
+        queries.addHandler(QUERY_TYPE, this::answerQuery);
+    }
+
+    public void addRoutes(SessionRouter routes) {
+        routes.getRouter().addAsyncRoute("GET", "/_weft/client/v1/rooms/{roomId}/ban", request -> {
+            String userId = routes.authenticateRequest(request).userId();
+            return fetchBan(RoomAccess.parseRoomId(request), userId).thenApply(Response::fromJson);
+        });
+    }
+
+    private CompletableFuture<ObjectNode> fetchBan(RoomId roomId, String userId) {
+        Room room = context.rooms().findRoom(roomId);
+        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        if (room == null || member == null) {
+            throw createUnknownMemberError();
+        }
+        boolean isBanned = member.getMembership() == Membership.BAN;
+        if (!isBanned || room.getServers().isJoined(context.serverName())) {
+            return CompletableFuture.completedFuture(createAnswer(isBanned));
+        }
+        return queries.sendQuery(
+                Identifiers.getServerName(member.getSender()),
+                QUERY_TYPE,
+                JsonFields.createObject().put("room_id", roomId.toString()).put("user_id", userId),
+                answer -> createAnswer(answer.getBoolean("banned", true)));
+    }
+
+    /** Answers only for the users of the server that asks. */
+    private ObjectNode answerQuery(JsonFields query) {
+        String userId = JsonFields.requireUserId("user_id", query.getString("user_id"));
+        Room room;
+        try {
+            room = context.rooms().findRoom(RoomId.parse(query.getString("room_id")));
+        } catch (MalformedDataException _) {
+            throw MatrixException.createInvalidParameterError("room_id is malformed");
+        }
+        Membership membership =
+                room == null ? Membership.NONE : room.getCurrentState().getMembership(userId);
+        if (membership == Membership.NONE || !Identifiers.getServerName(userId).equals(query.getString("origin"))) {
+            throw createUnknownMemberError();
+        }
+        return createAnswer(membership == Membership.BAN);
+    }
+
+    private static ObjectNode createAnswer(boolean isBanned) {
+        return JsonFields.createObject().put("banned", isBanned);
+    }
+
+    private static MatrixException createUnknownMemberError() {
+        return MatrixException.createNotFoundError("the room has no member event of this user");
+    }
+}

@@ -1,0 +1,88 @@
+/** @import { MatrixEvent } from "./events.js" */
+/** @import { Room } from "./room.js" */
+import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { getArrivalIndex, MEMBER_TYPE, SEAL_TYPE, toText } from "./events.js";
+import { Task } from "./task.js";
+
+const BAN_INTERVAL_MILLIS = 10_000;
+
+/** Tells which bans, kicks and seals no longer hold, where the sync does not. */
+export class ModerationHistory {
+  /** @type {Set<string>} the users whose member event was requested */
+  #requestedUserIds = new Set();
+  #targetTask = new Task();
+  /** The ID of the user's own ban, if the server that wrote it reports it as lifted. */
+  liftedBanId = "";
+  #banTask = new Task(BAN_INTERVAL_MILLIS);
+  #room;
+
+  /** @param {Room} room */
+  constructor(room) {
+    this.#room = room;
+  }
+
+  /** A server without a member of the room receives no unban, so its sync cannot report one. */
+  startBanRequest() {
+    const member = this.#room.getOwnMemberEvent();
+    if (member?.content.membership !== "ban") return;
+    this.#banTask.startIfDue(async () => {
+      try {
+        const { banned } = await callApi("GET", encodePath`/_weft/client/v1/rooms/${this.#room.id}/ban`);
+        this.liftedBanId = banned ? "" : member.event_id;
+      } catch (error) {
+        // The other server may be unreachable for hours, so a failure keeps the interval.
+        requireApiError(error);
+      }
+    });
+  }
+
+  /** Loads the current member event of one target that the lazily loaded state lacks. */
+  startTargetRequest() {
+    const { id, state, timeline } = this.#room;
+    const userId = timeline.events
+      .filter(isRemoval)
+      .map((event) => toText(event.state_key))
+      .find((userId) => !state.getEvent(MEMBER_TYPE, userId) && !this.#requestedUserIds.has(userId));
+    if (!userId) return;
+    this.#targetTask.startIfDue(async () => {
+      const event = await fetchOptional(encodePath`/rooms/${id}/state/${MEMBER_TYPE}/${userId}?format=event`);
+      if (event && !state.getEvent(MEMBER_TYPE, userId)) state.applyEvents([event]);
+      this.#requestedUserIds.add(userId);
+    });
+  }
+
+  /**
+   * Returns true if state resolution has dropped `event`: the current state differs from it, and does not derive from
+   * it. Returns false if that is unknown.
+   * @param {MatrixEvent} event
+   */
+  isCanceled(event) {
+    const { state, timeline, unread, section } = this.#room;
+    if (event.state_key === undefined || (event.type !== SEAL_TYPE && !isRemoval(event))) return false;
+    // The timeline can be ahead of the sync, which supplies the state.
+    if (section !== "join" || getArrivalIndex(event) > unread.lastArrival.index) return false;
+    let current = state.getEvent(event.type, event.state_key);
+    if (!current) return this.#requestedUserIds.has(event.state_key);
+    const property = event.type === SEAL_TYPE ? "sealed" : "membership";
+    if (current.content[property] === event.content[property]) return false;
+    for (;;) {
+      /** @type {string} */
+      const replacedId = current.unsigned?.replaces_state;
+      if (replacedId === event.event_id) return false;
+      const index = timeline.findIndex(replacedId);
+      if (index < 0) break;
+      current = timeline.events[index];
+    }
+    // The rest of the lineage precedes the window, unless `current` follows it.
+    return (
+      !current.unsigned?.replaces_state ||
+      timeline.findIndex(current.event_id) >= 0 ||
+      current.origin_server_ts < event.origin_server_ts
+    );
+  }
+}
+
+/** @param {MatrixEvent} event */
+function isRemoval({ type, sender, state_key: target, content }) {
+  return type === MEMBER_TYPE && target !== sender && ["ban", "leave"].includes(content.membership);
+}

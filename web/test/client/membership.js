@@ -1,0 +1,126 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, waitUntil } from "../fixture.js";
+import { confirmAction, findMessage, findPerson, pages } from "../pages.js";
+
+function changeMembership(sender, roomId, action, target) {
+  return sender.callApi("POST", `/rooms/${roomId}/${action}`, { user_id: target.id });
+}
+
+async function setLevel(owner, roomId, user, level) {
+  const path = `/rooms/${roomId}/state/m.room.power_levels`;
+  const levels = await owner.callApi("GET", path);
+  await owner.callApi("PUT", path, { ...levels, users: { ...levels.users, [user.id]: level } });
+}
+
+async function promoteUser(owner, roomId, user) {
+  await setLevel(owner, roomId, user, 50);
+  await waitUntil(`${user.id} is a moderator on their server`, async () => {
+    return (await user.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`)).users[user.id] === 50;
+  });
+}
+
+for (const [serverIndex, location] of ["the same server", "another server"].entries()) {
+  test(`an unban ends the notice of the ban for a user of ${location}`, async () => {
+    const [owner, user] = await pages.registerUsers(0, serverIndex);
+    const roomId = await owner.createRoom("Unban", user);
+    const page = await pages.openRoom(user, "Unban");
+    await changeMembership(owner, roomId, "ban", user);
+    await page.locator("#removal").getByText("banned you").waitFor();
+    await changeMembership(owner, roomId, "unban", user);
+    await page.getByText("Your ban from Unban is lifted").waitFor();
+    const laterPage = await pages.openRoom(user, "Unban");
+    await laterPage.getByText("Your ban from Unban is lifted").waitFor();
+  });
+
+  test(`a withdrawn invite disappears for a user of ${location}`, async () => {
+    const [owner, user] = await pages.registerUsers(0, serverIndex);
+    const roomId = await owner.createRoom("Withdrawn");
+    await changeMembership(owner, roomId, "invite", user);
+    const page = await pages.logInUser(user);
+    await page.getByText("Invite from").waitFor();
+    await changeMembership(owner, roomId, "kick", user);
+    await page.getByText("You are in no room yet.").waitFor();
+    await page.reload();
+    await page.getByText("You are in no room yet.").waitFor();
+  });
+}
+
+test("a heal that cancels a ban and an invite says so, and keeps the invitee's draft", async (context) => {
+  const [owner, member, moderator, invitee] = await pages.registerUsers(0, 0, 1, 1);
+  const roomId = await owner.createRoom("Canceled", member, moderator);
+  await owner.callApi("PUT", `/rooms/${roomId}/state/m.room.join_rules`, { join_rule: "invite" });
+  await changeMembership(owner, roomId, "ban", { id: "@former:elsewhere.test" });
+  await changeMembership(owner, roomId, "unban", { id: "@former:elsewhere.test" });
+  await promoteUser(owner, roomId, moderator);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await changeMembership(owner, roomId, "ban", moderator);
+  await changeMembership(moderator, roomId, "ban", member);
+  await changeMembership(moderator, roomId, "invite", invitee);
+  await invitee.callApi("POST", `/join/${roomId}`, {});
+  const inviteePage = await pages.openRoom(invitee, "Canceled");
+  await inviteePage.locator("#draft").fill("half a report");
+  const openPage = await pages.openRoom(owner, "Canceled");
+  pages.cluster.runCommand("heal");
+
+  const checkNotices = async (page) => {
+    await page
+      .locator(".notice", { hasText: `banned ${member.id}` })
+      .getByText("Canceled by")
+      .waitFor();
+    assert.equal(await page.getByText("Canceled by").count(), 1);
+  };
+  await checkNotices(openPage);
+  await checkNotices(await pages.openRoom(owner, "Canceled"));
+  await inviteePage.locator("#removal", { hasText: "half a report" }).getByText("canceled your membership").waitFor();
+  await inviteePage.reload();
+  await inviteePage.waitForResponse(/since=/);
+  await inviteePage.locator("#removal", { hasText: "half a report" }).getByText("canceled your membership").waitFor();
+  await clickButton(inviteePage, "Remove from my list");
+  await inviteePage.getByText("You are in no room yet.").waitFor();
+});
+
+test("a kick demotes a moderator, and one who has left can be demoted", async () => {
+  const [owner, kicked, leaver] = await pages.registerUsers(0, 0, 0);
+  const roomId = await owner.createRoom("Rights", kicked, leaver);
+  for (const user of [kicked, leaver]) await promoteUser(owner, roomId, user);
+  await leaver.callApi("POST", `/rooms/${roomId}/leave`, {});
+  const page = await pages.openRoom(owner, "Rights");
+  await clickButton(page, "People");
+  assert.match(await confirmAction(findPerson(page, kicked), "Kick"), /ends their moderator rights/);
+  await confirmAction(findPerson(page, leaver), "Demote");
+  const { users } = await owner.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`);
+  assert.deepEqual(Object.keys(users), [owner.id]);
+});
+
+test("the dialog of a removal says that former members may keep the message", async () => {
+  const [owner] = await pages.registerUsers(0);
+  await owner.sendText(await owner.createRoom("Copies"), "address");
+  const page = await pages.openRoom(owner, "Copies");
+  assert.match(await confirmAction(findMessage(page, "address"), "Remove"), /no longer in the room may keep/);
+});
+
+test("a moderator is told why an invite fails, and is offered only what the server permits", async () => {
+  const [owner, member, moderator] = await pages.registerUsers(0, 0, 1);
+  const roomId = await owner.createRoom("Causes", member, moderator);
+  await changeMembership(owner, roomId, "ban", { id: "@spammer:elsewhere.test" });
+  await promoteUser(owner, roomId, moderator);
+  await owner.callApi("POST", `/rooms/${roomId}/leave`, {});
+  const page = await pages.openRoom(moderator, "Causes");
+  await page.getByText(`${owner.id} left`).waitFor();
+  await clickButton(page, "People");
+  for (const [userId, expectedText] of [
+    [member.id, "already in the room"],
+    ["@spammer:elsewhere.test", "must unban them first"],
+  ]) {
+    await page.getByLabel("Invite a person").fill(userId);
+    await clickButton(page, "Invite");
+    await page.getByText(expectedText).waitFor();
+  }
+  const findServer = (name) => page.locator("#server-list li", { hasText: name });
+  await findServer("elsewhere.test").getByRole("button", { name: "Seal" }).waitFor();
+  assert.deepEqual(await findServer(pages.cluster.servers[0].name).getByRole("button").allTextContents(), []);
+  await clickButton(page, "Leave room");
+  await page.getByText("your rank cannot appoint another").waitFor();
+});
