@@ -7,4 +7,4 @@ wrote. Every message has the property: setting it only on a retry would change t
 In the second case the first page of unread messages was empty after filtering, which the page took for "the first was seen". It now reads on until it has 20.
 
 Tests: "a queued message leaves unread …" and "removed messages do not hide …" in `web/test/client/timeline.js`; `UnreadCountTest`. Cost: 37 bytes a message before compression, and a flag bit in the message index.
-A release that does not know the bit counts such a message as unread for its sender until the next receipt.
+A release that does not know the bit counts such a message as unread for its sender until the next receipt. Erasing such a message removes the property, so it then marks the earlier ones as read.

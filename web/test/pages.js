@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { after, afterEach, before } from "node:test";
+import { after, afterEach, beforeEach } from "node:test";
 import { Cluster, clickButton, launchBrowser, PASSWORD, PHONE, TIMEOUT_MILLIS, waitUntil } from "./fixture.js";
 import { Link } from "./link.js";
 
@@ -8,13 +8,14 @@ class Pages {
   problems = [];
   /** A test file can change it before its first test. */
   serverCount = 2;
-  #cluster;
   #links = [];
   #userCount = 0;
 
   constructor() {
-    before(async () => {
-      this.browser = await launchBrowser();
+    // The cluster starts first, because Chromium aborts its requests when a network interface appears.
+    beforeEach(async () => {
+      this.cluster ??= new Cluster(this.serverCount);
+      this.browser ??= await launchBrowser();
     });
     afterEach(async () => {
       for (const context of this.browser.contexts()) await context.close();
@@ -23,13 +24,8 @@ class Pages {
     });
     after(async () => {
       await this.browser?.close();
-      this.#cluster?.removeCluster();
+      this.cluster?.removeCluster();
     });
-  }
-
-  get cluster() {
-    this.#cluster ??= new Cluster(this.serverCount);
-    return this.#cluster;
   }
 
   /** Returns one new user on each of the given servers. */

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 /** What unread counts and windows need of {@link #CAPACITY} consecutive events. All keys are offsets in the block. */
 final class MessageBlock {
     static final int CAPACITY = 1024;
+    static final int KEEPS_UNREAD_FLAG = 1 << 30;
 
     private static final int OVERHEAD_BYTES = 512;
     private static final int ENTRY_BYTES = 16;
@@ -23,7 +24,10 @@ final class MessageBlock {
     /** For each reply in a thread, the position of the thread's root. */
     final Int2IntMap threadRoots = new Int2IntOpenHashMap(0);
 
-    /** For each message of a local user, redacted or not, the index of the sender's state key. */
+    /**
+     * For each message of a local user, redacted or not, the index of the sender's state key, plus {@link
+     * #KEEPS_UNREAD_FLAG} if the message marks nothing as read.
+     */
     final Int2IntMap localSenders = new Int2IntOpenHashMap(0);
 
     /** For each redaction, in effect or not, the position of its target. */

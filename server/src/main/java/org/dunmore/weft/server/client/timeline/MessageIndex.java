@@ -172,9 +172,10 @@ final class MessageIndex {
             return body.content().length;
         }
         if (isLocal) {
-            block.localSenders.put(
-                    block.length,
-                    requireNonNull(room.getStateGraph().findUser(body.sender())).index());
+            int userIndex =
+                    requireNonNull(room.getStateGraph().findUser(body.sender())).index();
+            boolean keepsUnread = UnreadCount.keepsUnread(event.getBody());
+            block.localSenders.put(block.length, userIndex | (keepsUnread ? MessageBlock.KEEPS_UNREAD_FLAG : 0));
         }
         if (shown.redaction() == null) {
             block.messages.set(block.length);

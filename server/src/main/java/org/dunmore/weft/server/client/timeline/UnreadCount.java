@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.Contents;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,13 @@ final class UnreadCount {
         position = Math.max(position, readEndPosition);
     }
 
+    /** Returns whether a message asks that the earlier ones stay unread for its sender. */
+    static boolean keepsUnread(EventBody message) {
+        return Contents.parseContent(message)
+                .path("org.dunmore.weft.keeps_unread")
+                .booleanValue(false);
+    }
+
     /** Counts until {@code deadlineNanos} of {@link System#nanoTime}, and returns whether the count is complete. */
     boolean countSlice(RoomReader reader, MessageIndex messages, long deadlineNanos) {
         while (position < endPosition) {
@@ -107,6 +116,7 @@ final class UnreadCount {
                         .getStateGraph()
                         .findUser(reader.viewer().userId()))
                 .index();
+        int flaggedIndex = userIndex | MessageBlock.KEEPS_UNREAD_FLAG;
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
         boolean isVisible =
                 reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
@@ -114,16 +124,20 @@ final class UnreadCount {
                 && isVisible
                 && readRanges.isEmpty()
                 && block.threadRoots.isEmpty()
-                && !block.localSenders.containsValue(userIndex)) {
+                && !block.localSenders.containsValue(userIndex)
+                && !block.localSenders.containsValue(flaggedIndex)) {
             countsByThreadRoot.mergeInt(ReadMarker.MAIN_TIMELINE, block.messages.cardinality(), Integer::sum);
             position = blockEnd;
         }
         for (; position < blockEnd; position++) {
             int offset = position - blockStart;
             int threadRoot = block.threadRoots.getOrDefault(offset, ReadMarker.MAIN_TIMELINE);
-            if (block.localSenders.getOrDefault(offset, -1) == userIndex) {
+            int senderIndex = block.localSenders.getOrDefault(offset, -1);
+            if (senderIndex == userIndex) {
                 countsByThreadRoot.remove(threadRoot);
-            } else if (block.messages.get(offset) && !readRanges.isRead(position, threadRoot)) {
+            } else if (senderIndex != flaggedIndex
+                    && block.messages.get(offset)
+                    && !readRanges.isRead(position, threadRoot)) {
                 if (isVisible || reader.access().canSee(position)) {
                     countsByThreadRoot.mergeInt(threadRoot, 1, Integer::sum);
                 } else {

@@ -44,6 +44,16 @@ class UnreadCountTest extends TwoServerRoom {
     }
 
     @Test
+    void ownMessageThatKeepsUnreadIsNotCountedAndMarksNothingAsRead() {
+        creator.sendTexts(room, "before", 1500);
+        alice.sendEvent(room, "m.room.message", null, TestServer.toJson("{'org.dunmore.weft.keeps_unread':true}"));
+        creator.sendTexts(room, "after", 1500);
+        assertUnreadCount(3000);
+        west.restartServer(west.store);
+        assertUnreadCount(3000);
+    }
+
+    @Test
     void redactedAndVoidMessagesDoNotCount() {
         EventId first = creator.sendText(room, "first");
         creator.sendTexts(room, "text", 1100);
