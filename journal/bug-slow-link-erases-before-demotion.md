@@ -16,6 +16,7 @@ A confirmation also waits for tips that were announced before its delay ended.
 
 That was not enough in the first test. After a short cut the redaction arrived as a live event on the old connection, and a live pack states no backlog. So the origin
 now also asks the peer that delivered the redaction for its heads. Counting events was rejected, because those of another source would fill the count.
+Asking at once for the heads of every stream that ended early made a fork flood on a slow link converge late, so that waits 60 s unless an erasure needs it.
 
 ## Tests
 

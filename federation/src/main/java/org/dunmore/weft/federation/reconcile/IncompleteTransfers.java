@@ -42,6 +42,9 @@ public final class IncompleteTransfers {
 
     private static final long REQUEST_RETRY_MILLIS = 30_000;
 
+    /** Heads can be large, so a request that no erasure awaits stays off the link until a heal is over. */
+    private static final long BACKGROUND_REQUEST_DELAY_MILLIS = 60_000;
+
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
@@ -70,7 +73,7 @@ public final class IncompleteTransfers {
 
     /** Returns whether a member has claimed events of {@code room} that have not arrived, and dials such members. */
     public boolean hasMissingEvents(Room room) {
-        updateRoom(room);
+        updateRoom(room, true);
         List<Peer> sources = getTransfers(room).keySet().stream()
                 .filter(room.getServers()::isJoined)
                 .map(peers.getDirectory()::getPeer)
@@ -186,22 +189,21 @@ public final class IncompleteTransfers {
                 .forEach(Transfer::finishTransfer);
     }
 
-    /** A stream's reported count omits its backlog and its queue after a pack of duplicates. */
+    /** A stream's reported count omits its backlog after a pack of duplicates. */
     private static boolean hasPendingEvents(InboundStream stream) {
-        return stream.getReportedEventCount() > 0
-                || (!stream.isProgressing() && (stream.getBacklogCount() > 0 || stream.hasQueuedItems()));
+        return stream.getReportedEventCount() > 0 || stream.getBacklogCount() > 0;
     }
 
     private void pollTransfers() {
-        List.copyOf(transfersByRoom.keySet()).forEach(this::updateRoom);
+        List.copyOf(transfersByRoom.keySet()).forEach(room -> updateRoom(room, false));
         if (!transfersByRoom.isEmpty()) {
             pollAlarm.wakeAfter(POLL_MILLIS);
         }
     }
 
-    private void updateRoom(Room room) {
+    private void updateRoom(Room room, boolean isAwaited) {
         if (peers.isStorageAvailable()) {
-            List.copyOf(getTransfers(room).values()).forEach(Transfer::updateTransfer);
+            List.copyOf(getTransfers(room).values()).forEach(transfer -> transfer.updateTransfer(isAwaited));
         }
     }
 
@@ -246,7 +248,7 @@ public final class IncompleteTransfers {
             requiresHeads = true;
             requestMillis = Scheduler.DISTANT_PAST;
             storeHeadIds(List.of());
-            updateTransfer();
+            updateTransfer(true);
         }
 
         void storeHeadIds(List<EventId> headIds) {
@@ -272,7 +274,7 @@ public final class IncompleteTransfers {
                     && (stream.isCaughtUp() || (streamId != null && streamId == stream.id));
         }
 
-        void updateTransfer() {
+        void updateTransfer(boolean isAwaited) {
             long now = context.scheduler().getNow();
             if (hasDrainedStream() || removeStoredHeads() || now - lastProgressMillis >= TIMEOUT.toMillis()) {
                 finishTransfer();
@@ -280,6 +282,7 @@ public final class IncompleteTransfers {
             }
             Connection connection = getSource().getConnection();
             if (connection != null
+                    && (isAwaited || requiresHeads || now - lastProgressMillis >= BACKGROUND_REQUEST_DELAY_MILLIS)
                     && (now - requestMillis >= REQUEST_RETRY_MILLIS || connection.getOpenedMillis() > requestMillis)
                     && now >= getLink().getState().nextHeadsRequestMillis
                     && room.getServers().isJoined(sourceName)
