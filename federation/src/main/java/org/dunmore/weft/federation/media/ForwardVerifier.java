@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.media;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -19,6 +20,12 @@ final class ForwardVerifier {
     private static final int MAX_SCANNED_COUNT = 16;
     private static final long INTERVAL_MILLIS = 10;
 
+    /** One fetch is repeated in each such interval, and one after each fetch that succeeds. */
+    private static final long RETRY_INTERVAL_MILLIS = 30_000;
+
+    /** The delay of the scan that replaces the retries beyond {@link #MAX_QUEUED_COUNT}. */
+    private static final long RESCAN_DELAY_MILLIS = 600_000;
+
     /** The jobs take turns. */
     private sealed interface Job {}
 
@@ -31,6 +38,11 @@ final class ForwardVerifier {
     private final CitationIndex index;
     private final MediaFetcher fetcher;
     private final Alarm alarm;
+    private final Alarm retryAlarm;
+    private final Alarm rescanAlarm;
+
+    /** The forwards whose fetch has failed, expired or been evicted, oldest first. */
+    private final LinkedHashSet<Citation> unfetchedForwards = new LinkedHashSet<>();
 
     /** The value is the last citation that the job has visited. */
     private final LinkedHashMap<Job, @Nullable Citation> jobs = new LinkedHashMap<>();
@@ -43,6 +55,8 @@ final class ForwardVerifier {
         this.index = index;
         this.fetcher = fetcher;
         alarm = new Alarm(context.node().scheduler(), this::runNextJob);
+        retryAlarm = new Alarm(context.node().scheduler(), this::retryFetch);
+        rescanAlarm = new Alarm(context.node().scheduler(), () -> enqueueJob(new Scan(null)));
         if (!index.listCitationsAfter(null, null, 1).isEmpty()) {
             enqueueJob(new Scan(null));
         }
@@ -118,10 +132,30 @@ final class ForwardVerifier {
                         citation.getSender(),
                         MediaMessage.ManifestRequest.MAX_HOP_LIMIT,
                         MediaFetcher.USER_DEMAND_MILLIS)
-                .thenAccept(stored -> {
-                    if (stored) {
+                .whenComplete((stored, failure) -> {
+                    if (failure == null && stored) {
                         enqueueFile(citation.mediaId());
+                        retryFetch();
+                    } else if (!(failure instanceof MediaTooLargeException
+                            || (failure != null && failure.getCause() instanceof MediaTooLargeException))) {
+                        scheduleRetry(citation);
                     }
                 });
+    }
+
+    private void scheduleRetry(Citation citation) {
+        if (unfetchedForwards.size() < MAX_QUEUED_COUNT) {
+            unfetchedForwards.add(citation);
+            retryAlarm.wakeAfter(RETRY_INTERVAL_MILLIS);
+        } else {
+            rescanAlarm.wakeAfter(RESCAN_DELAY_MILLIS);
+        }
+    }
+
+    private void retryFetch() {
+        if (!unfetchedForwards.isEmpty()) {
+            enqueueJob(new NewCitation(unfetchedForwards.removeFirst()));
+            retryAlarm.wakeAfter(RETRY_INTERVAL_MILLIS);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.media;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.wire.MediaId;
@@ -7,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored files of one server. Operations run in the order of the calls, and complete as inputs of the protocol. */
 public interface MediaFiles {
-    /** Returns the user who uploaded the file to this server, or null. */
+    /** Returns the user who uploaded the file to this server or for whom it is retained, or null. */
     @Nullable
     String findUploader(MediaId id);
+
+    /** Returns whether the file is an upload because of {@link #retainFile}. */
+    boolean isRetained(MediaId id);
 
     /** Returns the length of the largest file that this server fetches. */
     long getMaxFetchedBytes();
@@ -36,6 +40,12 @@ public interface MediaFiles {
 
     /** Makes a fetched file an upload of {@code userId}, who has forwarded it, so that it is backed up and never evicted. */
     void retainFile(MediaId id, MediaManifest manifest, String userId);
+
+    /**
+     * Frees the quota that a retained file takes. The file is then retained for the first of {@code forwarderIds} whose quota
+     * has room for it, or else returns to the cache.
+     */
+    CompletableFuture<?> releaseFile(MediaId id, List<String> forwarderIds);
 
     /** Durably deletes the file, whole or partial, and its thumbnails. */
     CompletableFuture<?> deleteFile(MediaId id);

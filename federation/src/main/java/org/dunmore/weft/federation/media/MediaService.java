@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
@@ -41,6 +42,7 @@ public final class MediaService {
     private static final int UNREQUESTED_BYTES_PER_COST = 100;
 
     private static final long DELETION_RETRY_MILLIS = 1000;
+    private static final int CITATION_PAGE_SIZE = 64;
 
     private final MediaContext context;
     private final CitationIndex index;
@@ -50,7 +52,7 @@ public final class MediaService {
     private final Map<Connection, MediaResponder> responders = new HashMap<>();
     private final Map<Peer, RepetitionBudget> budgets = new HashMap<>();
 
-    /** The uploads whose last known citation is erased, while a lost event may still cite them. */
+    /** The uploads whose last known citation or forward is erased, while a lost event may still cite them. */
     private final Set<MediaId> deferredDeletions = new LinkedHashSet<>();
 
     private final Alarm deletionAlarm;
@@ -99,8 +101,9 @@ public final class MediaService {
         return context.files().findManifest(id).thenCompose(manifest -> {
             String uploader = context.files().findUploader(id);
             boolean erased = deferredDeletions.contains(id) && !isCited(id);
+            boolean isUploader = userId.equals(uploader) && !context.files().isRetained(id);
             if (manifest.isPresent()
-                    && ((userId.equals(uploader) && !erased) || context.rights().hasRight(id, userId))) {
+                    && ((isUploader && !erased) || context.rights().hasRight(id, userId))) {
                 return completedFuture(manifest);
             }
             // No peer can know better than this server whether a local sender could read the file.
@@ -129,6 +132,11 @@ public final class MediaService {
     /** Returns whether an event that is not erased gives a right to the file. */
     public boolean isCited(MediaId id) {
         return index.hasVerifiedCitation(id);
+    }
+
+    /** Returns whether a local user's event that is not erased gives a right to the file. */
+    public boolean isForwarded(MediaId id) {
+        return streamLocalSenders(id).findAny().isPresent();
     }
 
     /** Returns whether any event that is not erased cites the file, verified or not. */
@@ -190,7 +198,9 @@ public final class MediaService {
             boolean mayBeUpload = context.files().findUploader(id) == null
                     && Identifiers.isUserOfServer(
                             formerBody.sender(), context.node().getServerName());
-            if (wasVerified ? !isCited(id) : mayBeUpload && !hasCitation(id)) {
+            boolean mayEndRetention = context.files().isRetained(id)
+                    && formerBody.sender().equals(context.files().findUploader(id));
+            if (mayEndRetention || (wasVerified ? !isCited(id) : mayBeUpload && !hasCitation(id))) {
                 context.node().store().put(createDeletionKey(id), new byte[0]);
                 deleteAfterSync(id);
             }
@@ -215,16 +225,39 @@ public final class MediaService {
         return result;
     }
 
+    /** Lazily returns the local senders of the file's verified citations. */
+    private Stream<String> streamLocalSenders(MediaId id) {
+        return Stream.iterate(
+                        index.listCitationsAfter(id, null, CITATION_PAGE_SIZE),
+                        page -> !page.isEmpty(),
+                        page -> index.listCitationsAfter(id, page.getLast(), CITATION_PAGE_SIZE))
+                .flatMap(List::stream)
+                .filter(index::isVerified)
+                .map(Citation::getSender)
+                .filter(sender ->
+                        Identifiers.isUserOfServer(sender, context.node().getServerName()));
+    }
+
+    /** Deletes the file if it has no verified citation, and releases a retained one that its forwarder no longer cites. */
     private void deleteAfterSync(MediaId id) {
         context.node().scheduler().runAfterSync(() -> {
-            if (!isCited(id) && context.files().findUploader(id) != null && mayLackCitations.test(id)) {
+            boolean isCited = isCited(id);
+            String uploader = context.files().findUploader(id);
+            boolean endsRetention = context.files().isRetained(id)
+                    && streamLocalSenders(id).noneMatch(sender -> sender.equals(uploader));
+            if ((!isCited || endsRetention) && uploader != null && mayLackCitations.test(id)) {
                 deferredDeletions.add(id);
                 deletionAlarm.wakeAfter(DELETION_RETRY_MILLIS);
                 return;
             }
             deferredDeletions.remove(id);
-            CompletableFuture<?> deletion =
-                    isCited(id) ? completedFuture(null) : context.files().deleteFile(id);
+            CompletableFuture<?> deletion = completedFuture(null);
+            if (!isCited) {
+                deletion = context.files().deleteFile(id);
+            } else if (endsRetention) {
+                deletion = context.files()
+                        .releaseFile(id, streamLocalSenders(id).distinct().toList());
+            }
             var _ = deletion.thenRun(() -> context.node().store().delete(createDeletionKey(id)));
         });
     }

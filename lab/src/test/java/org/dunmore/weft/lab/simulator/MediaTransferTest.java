@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
@@ -19,7 +20,9 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files between two unlabeled sites with a satellite link. Server 0, in the west, uploads. Times are simulated. */
 class MediaTransferTest {
@@ -208,6 +211,67 @@ class MediaTransferTest {
         }
     }
 
+    /** The first case exceeds the limit of concurrent fetches, and the second the lifetime of a fetch. */
+    @ParameterizedTest
+    @CsvSource({"300, 60000", "1, 90000000"})
+    void forwardsOfASplitAreFetchedAfterTheHeal(int fileCount, long splitMillis) {
+        List<MediaId> ids = forwardFilesInASplit(fileCount);
+        simulation.runFor(splitMillis);
+        fixture.getNetwork().healNetwork();
+        awaitRetention(ids);
+    }
+
+    @Test
+    void forwardIsFetchedWhenItsServerRejoinsTheRoomOfTheOriginal() {
+        List<MediaId> ids = forwardFilesInASplit(1);
+        leaveAndHeal();
+        simulation.awaitResult(fixture.getUser(1).joinRoom(fixture.roomId(), west.getFirst()));
+        awaitRetention(ids);
+    }
+
+    @Test
+    @ExpectedToFail("only a server with a joined user may read the files of a room")
+    void forwardIsFetchedAfterItsServerHasLeftTheRoomOfTheOriginal() {
+        List<MediaId> ids = forwardFilesInASplit(1);
+        leaveAndHeal();
+        awaitRetention(ids);
+    }
+
+    private List<MediaId> forwardFilesInASplit(int fileCount) {
+        createSites(1, 10_000_000);
+        startServers();
+        List<MediaId> ids =
+                Stream.generate(() -> shareFile(2000)).limit(fileCount).toList();
+        SimulatedUser forwarder = fixture.getUser(1);
+        RoomId targetRoomId = simulation.awaitResult(forwarder.createRoom("public"));
+        fixture.getNetwork().cutGroups(west, east);
+        ids.forEach(id -> citeFile(forwarder, targetRoomId, id));
+        return ids;
+    }
+
+    private void leaveAndHeal() {
+        EventId leaveId = fixture.setMembership(1, 1, "leave");
+        simulation.runFor(60_000);
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(0, leaveId);
+    }
+
+    private void awaitRetention(List<MediaId> ids) {
+        MemoryMediaFiles forwarderFiles = files.get(east.getFirst());
+        simulation.runUntil(
+                () -> ids.stream().allMatch(forwarderFiles::isRetained),
+                600_000,
+                () -> "retained files: "
+                        + ids.stream().filter(forwarderFiles::isRetained).count());
+    }
+
+    private EventId citeFile(SimulatedUser user, RoomId roomId, MediaId id) {
+        String content =
+                "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + west.getFirst().getName() + "/" + id + "\"}";
+        return simulation.awaitResult(
+                user.sendEvents(roomId, List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+    }
+
     private void createSites(int siteSize, int bitsPerSecond) {
         simulation = new Simulation(1, 2 * siteSize);
         west = simulation.getServers().subList(0, siteSize);
@@ -239,10 +303,7 @@ class MediaTransferTest {
     private MediaId shareFile(int length) {
         SimulatedUser user = fixture.getUser(0);
         MediaId id = files.get(user.server()).addUpload(user.id(), length);
-        String content =
-                "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + user.server().getName() + "/" + id + "\"}";
-        EventId eventId = simulation.awaitResult(
-                user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+        EventId eventId = citeFile(user, fixture.roomId(), id);
         members.forEach(server -> fixture.awaitEvent(server.getIndex(), eventId));
         return id;
     }

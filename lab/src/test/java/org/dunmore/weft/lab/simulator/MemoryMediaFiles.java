@@ -1,8 +1,11 @@
 package org.dunmore.weft.lab.simulator;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -17,6 +20,7 @@ final class MemoryMediaFiles implements MediaFiles {
     private final Map<MediaId, MediaManifest> manifests = new HashMap<>();
     private final Map<MediaId, Integer> storedLengths = new HashMap<>();
     private final Map<MediaId, String> uploaders = new HashMap<>();
+    private final Set<MediaId> retainedIds = new HashSet<>();
 
     MemoryMediaFiles(Simulation simulation, SimulatedServer server) {
         this.simulation = simulation;
@@ -82,7 +86,22 @@ final class MemoryMediaFiles implements MediaFiles {
 
     @Override
     public void retainFile(MediaId id, MediaManifest manifest, String userId) {
-        uploaders.putIfAbsent(id, userId);
+        if (uploaders.putIfAbsent(id, userId) == null) {
+            retainedIds.add(id);
+        }
+    }
+
+    @Override
+    public boolean isRetained(MediaId id) {
+        return retainedIds.contains(id);
+    }
+
+    @Override
+    public CompletableFuture<?> releaseFile(MediaId id, List<String> forwarderIds) {
+        retainedIds.remove(id);
+        uploaders.remove(id);
+        forwarderIds.forEach(userId -> retainFile(id, manifests.get(id), userId));
+        return completeLater(null);
     }
 
     @Override

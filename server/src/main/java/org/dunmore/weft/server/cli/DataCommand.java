@@ -168,10 +168,13 @@ abstract class DataCommand implements Callable<Integer> {
                 DataDirectories.copyFiles(source, staging);
                 new MediaDirectory(source).copyUploads(staging);
                 String message = "Restored " + verifyDirectory(staging, config);
+                String serverName = PemFiles.readIdentity(config, PemFiles.readTrustRoot(config))
+                        .certificate()
+                        .name();
                 String warning;
                 try (Database database = new Database(staging)) {
                     database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
-                    ReplacedData replaced = new ReplacedData(dataDirectory, database, config.media());
+                    ReplacedData replaced = new ReplacedData(dataDirectory, database, config.media(), serverName);
                     warning = replaced.copyLaterChanges();
                     replaced.copyMissingUploads(staging);
                 }

@@ -13,9 +13,13 @@ import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.OverlayStore;
 import org.dunmore.weft.server.storage.RunHistory.Relation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The data directory that a restore replaces, as the source of what followed the backup and no peer can return. */
-record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) {
+record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, String serverName) {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplacedData.class);
+
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
     String copyLaterChanges() {
         // The accounts that are copied below replace these marks.
@@ -27,6 +31,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) 
             return copyFrom(replaced);
         } catch (RuntimeException e) {
             // Damaged data can fail in any way, and must not prevent the restore.
+            addUnlistedUploads();
             return formatWarning("the previous data cannot be read (" + e.getMessage() + ")");
         }
     }
@@ -55,6 +60,8 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) 
         restored.applyWrites(target -> {
             if (continues) {
                 Accounts.copyCredentials(source, target);
+                // The clients of the kept logins go on using their filter IDs.
+                source.copyPrefix(Table.FILTERS.createKey(), target);
                 replaced.getHistory().replaceHistory(target, replaced.mayLackWrites());
             } else if (relation == Relation.DIVERGED) {
                 Accounts.copyDeactivations(source, target);
@@ -64,6 +71,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) 
             return formatWarning("the previous data is older than the backup");
         }
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
+        addUnlistedUploads();
         if (!continues) {
             return formatWarning(
                     "the previous data does not continue the backup, so only its deactivations, revocations,"
@@ -73,6 +81,17 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig) 
                 ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
                 : formatWarning("accounts, logins, tokens, revocations and uploads are kept from the previous data, but"
                         + " that may itself have lost changes");
+    }
+
+    /** Damage can remove the entry of an upload whose file is intact. */
+    private void addUnlistedUploads() {
+        restored.applyWrites(target -> {
+            try {
+                new MediaDirectory(directory).addUnlistedUploads(target, mediaConfig, serverName);
+            } catch (IOException e) {
+                LOG.error("cannot list the uploads in {}", directory, e);
+            }
+        });
     }
 
     /** A later generation of a server's certificate replaces its key. */

@@ -106,6 +106,9 @@ public final class MediaApi implements AutoCloseable {
 
     /** Without a known uploader, no citation is verified until a peer supplies the manifest. */
     private boolean isCited(UploadLedger.Entry entry) {
+        if (entry.isForward()) {
+            return service.isForwarded(entry.id());
+        }
         return entry.userId().equals(UploadLedger.UNKNOWN_UPLOADER)
                 ? service.hasCitation(entry.id())
                 : service.isCited(entry.id());

@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
@@ -101,6 +102,35 @@ public record MediaDirectory(Path dataDirectory) {
                 .listEntries(null, Integer.MAX_VALUE).stream()
                         .filter(entry -> targetLedger.findEntry(entry.id()) == null)
                         .forEach(targetLedger::addEntry);
+    }
+
+    /** Adds to {@code target} the files of this directory that it lacks and that a user of {@code serverName} uploaded. */
+    public void addUnlistedUploads(KeyValueStore target, MediaConfig config, String serverName) throws IOException {
+        UploadLedger ledger = new UploadLedger(target, config);
+        listUnlistedUploads(ledger).stream()
+                .filter(entry -> Identifiers.isUserOfServer(entry.userId(), serverName))
+                .forEach(ledger::addEntry);
+    }
+
+    /** Returns a new entry for each upload that {@code ledger} lacks. */
+    List<UploadLedger.Entry> listUnlistedUploads(UploadLedger ledger) throws IOException {
+        return listUploadIds().stream()
+                .filter(id -> ledger.findEntry(id) == null)
+                .map(this::readEntry)
+                .toList();
+    }
+
+    private UploadLedger.Entry readEntry(MediaId id) {
+        try (MediaFile file = MediaFile.openForReading(getUploads().resolve(id.text()))) {
+            String uploader = file.readUploader();
+            if (uploader != null && Identifiers.isUserId(uploader)) {
+                return new UploadLedger.Entry(
+                        id, uploader, getChargedBytes(file.readManifest(id).length()), 0, 0);
+            }
+        } catch (IOException | MalformedDataException _) {
+            // The first read of the file reports the damage.
+        }
+        return new UploadLedger.Entry(id, UploadLedger.UNKNOWN_UPLOADER, 0, 0, 0);
     }
 
     /** Copies those of the uploads {@code ids} that are intact in {@code source}. */

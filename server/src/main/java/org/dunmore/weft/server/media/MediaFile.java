@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
@@ -16,9 +17,15 @@ import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.server.config.DurableFiles;
+import org.jspecify.annotations.Nullable;
 
-/** An open file of the media directory. A complete one holds the content, the manifest, and the manifest's length in 4 bytes. */
+/**
+ * An open file of the media directory. A complete one holds the content, the manifest, and the manifest's length in 4 bytes.
+ * Since data format 6, an upload continues with its uploader's ID and the negated length of that in 4 bytes.
+ */
 final class MediaFile implements AutoCloseable {
+    private static final int MAX_UPLOADER_BYTES = 255;
+
     private final Path path;
     private final FileChannel channel;
 
@@ -41,7 +48,7 @@ final class MediaFile implements AutoCloseable {
 
     /** Returns the length of a complete file's content. */
     int readContentLength() throws IOException {
-        int manifestEnd = getLength() - Integer.BYTES;
+        int manifestEnd = readManifestEnd();
         int manifestLength = ByteReader.getInt(readBytes(manifestEnd, Integer.BYTES), 0);
         requireRule(
                 manifestLength > 0 && manifestLength <= MediaMessage.Reply.MAX_BYTES,
@@ -52,10 +59,25 @@ final class MediaFile implements AutoCloseable {
     /** Throws {@link MalformedDataException} if the manifest does not match {@code id} or the file's length. */
     MediaManifest readManifest(MediaId id) throws IOException {
         int contentLength = readContentLength();
-        MediaManifest manifest =
-                MediaManifest.decode(readBytes(contentLength, getLength() - Integer.BYTES - contentLength), id);
+        MediaManifest manifest = MediaManifest.decode(readBytes(contentLength, readManifestEnd() - contentLength), id);
         requireRule(manifest.length() == contentLength, "the content's length does not match the manifest");
         return manifest;
+    }
+
+    /** Returns the user ID that a complete file names as its uploader, or null. */
+    @Nullable
+    String readUploader() throws IOException {
+        int startOffset = readManifestEnd() + Integer.BYTES;
+        return startOffset == getLength()
+                ? null
+                : new String(readBytes(startOffset, getLength() - Integer.BYTES - startOffset), UTF_8);
+    }
+
+    private int readManifestEnd() throws IOException {
+        int lastOffset = getLength() - Integer.BYTES;
+        int lastValue = ByteReader.getInt(readBytes(lastOffset, Integer.BYTES), 0);
+        requireRule(lastValue >= -MAX_UPLOADER_BYTES, "the length of the uploader's ID is invalid");
+        return lastValue < 0 ? lastOffset + lastValue - Integer.BYTES : lastOffset;
     }
 
     byte[] readBytes(int offset, int length) throws IOException {
@@ -98,11 +120,15 @@ final class MediaFile implements AutoCloseable {
         channel.truncate(length);
     }
 
-    /** Appends {@code manifest} to the content, and durably renames the file to {@code target}. */
-    void completeFile(MediaManifest manifest, Path target) throws IOException {
+    /** Appends {@code manifest} and any {@code uploader} to the content, and durably renames the file to {@code target}. */
+    void completeFile(MediaManifest manifest, @Nullable String uploader, Path target) throws IOException {
         byte[] encoded = manifest.encode();
-        appendBytes(
-                new ByteWriter().writeBytes(encoded).writeInt(encoded.length).toByteArray());
+        ByteWriter trailer = new ByteWriter().writeBytes(encoded).writeInt(encoded.length);
+        if (uploader != null) {
+            byte[] userId = uploader.getBytes(UTF_8);
+            trailer.writeBytes(userId).writeInt(-userId.length);
+        }
+        appendBytes(trailer.toByteArray());
         channel.force(true);
         Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncPath(requireNonNull(target.getParent()));

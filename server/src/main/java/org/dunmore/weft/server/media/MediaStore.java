@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.io.IOException;
@@ -74,6 +75,12 @@ final class MediaStore implements MediaFiles {
     public @Nullable String findUploader(MediaId id) {
         UploadLedger.Entry entry = ledger.findEntry(id);
         return entry == null || entry.userId().equals(UploadLedger.UNKNOWN_UPLOADER) ? null : entry.userId();
+    }
+
+    @Override
+    public boolean isRetained(MediaId id) {
+        UploadLedger.Entry entry = ledger.findEntry(id);
+        return entry != null && entry.isForward();
     }
 
     @Override
@@ -186,10 +193,9 @@ final class MediaStore implements MediaFiles {
     @Override
     public void retainFile(MediaId id, MediaManifest manifest, String userId) {
         long chargedBytes = MediaDirectory.getChargedBytes(manifest.length());
-        if (ledger.findEntry(id) != null || !ledger.hasQuota(userId, chargedBytes)) {
+        if (findUploader(id) != null || !tryChargeForward(id, userId, chargedBytes)) {
             return;
         }
-        ledger.addEntry(new UploadLedger.Entry(id, userId, chargedBytes, 0, 0));
         // If the cache has just evicted the file, this is a missing upload, which the next request fetches.
         var _ = worker.submitAction(() -> {
             Path cached = getCache().accessEntry(id.text());
@@ -198,6 +204,28 @@ final class MediaStore implements MediaFiles {
                 Files.move(cached, directory.getUploads().resolve(id.text()), StandardCopyOption.ATOMIC_MOVE);
                 DurableFiles.syncPath(directory.getUploads());
                 getCache().deleteEntry(id.text());
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> releaseFile(MediaId id, List<String> forwarderIds) {
+        long chargedBytes = requireNonNull(ledger.findEntry(id)).chargedBytes();
+        ledger.removeEntry(id);
+        for (String userId : forwarderIds) {
+            if (tryChargeForward(id, userId, chargedBytes)) {
+                return CompletableFuture.completedFuture(null);
+            }
+        }
+        return worker.submitAction(() -> {
+            Path upload = directory.getUploads().resolve(id.text());
+            if (Files.exists(upload)) {
+                if (getCache().tryReserveEntry(id.text(), chargedBytes)) {
+                    Files.move(upload, getCache().accessEntry(id.text()), StandardCopyOption.ATOMIC_MOVE);
+                } else {
+                    Files.delete(upload);
+                }
+                DurableFiles.syncPath(directory.getUploads());
             }
         });
     }
@@ -268,6 +296,16 @@ final class MediaStore implements MediaFiles {
         });
     }
 
+    private boolean tryChargeForward(MediaId id, String userId, long chargedBytes) {
+        boolean hasQuota = ledger.hasQuota(userId, chargedBytes);
+        if (hasQuota) {
+            // A forward whose entry was lost has one with UNKNOWN_UPLOADER.
+            ledger.removeEntry(id);
+            ledger.addEntry(new UploadLedger.Entry(id, userId, chargedBytes, 0, 0, true));
+        }
+        return hasQuota;
+    }
+
     private MediaCache getCache() throws IOException {
         if (loadedCache == null) {
             DataDirectories.createPrivateDirectory(directory.getCache());
@@ -298,10 +336,10 @@ final class MediaStore implements MediaFiles {
             MediaCache cache = getCache();
             if (isUpload) {
                 DataDirectories.createPrivateDirectory(directory.getUploads());
-                file.completeFile(manifest, directory.getUploads().resolve(id.text()));
+                file.completeFile(manifest, null, directory.getUploads().resolve(id.text()));
                 Files.deleteIfExists(directory.getDamaged().resolve(id.text()));
             } else {
-                file.completeFile(manifest, cache.accessEntry(id.text()));
+                file.completeFile(manifest, null, cache.accessEntry(id.text()));
                 cache.recordEntry(id.text(), manifest.length());
             }
             cache.deleteEntry(id + PARTIAL_SUFFIX);

@@ -25,14 +25,10 @@ record UploadExpiry(
     private static final Duration SLICE_INTERVAL = Duration.ofMillis(200);
     private static final int SLICE_ENTRY_COUNT = 64;
 
-    /** Gives an entry to each file in {@code directory} that has none, so that it expires too. Call it before any upload. */
+    /** Gives an entry to each file in {@code directory} that has none, so that it is served and expires. Call it before any upload. */
     void adoptUnlistedUploads(MediaDirectory directory) {
         try {
-            for (MediaId id : directory.listUploadIds()) {
-                if (ledger.findEntry(id) == null) {
-                    ledger.addEntry(new UploadLedger.Entry(id, UploadLedger.UNKNOWN_UPLOADER, 0, 0, 0));
-                }
-            }
+            directory.listUnlistedUploads(ledger).forEach(ledger::addEntry);
         } catch (IOException e) {
             LOG.error("cannot list {}", directory.getUploads(), e);
         }

@@ -20,15 +20,27 @@ final class UploadLedger {
     /** The account of all users together. */
     private static final String SERVER_ACCOUNT = "";
 
-    /** The uploader of a file whose entry a crash or a backup has missed. */
+    /** The uploader of a file that names none, and whose entry a crash or a backup has missed. */
     static final String UNKNOWN_UPLOADER = "?";
 
     /**
      * One upload.
      *
      * @param uncitedSweepCount how many sweeps of {@link UploadExpiry} have found no citation
+     * @param isForward whether the user has forwarded the file instead of uploading it
      */
-    record Entry(MediaId id, String userId, long chargedBytes, long uploadedMillis, int uncitedSweepCount) {}
+    record Entry(
+            MediaId id,
+            String userId,
+            long chargedBytes,
+            long uploadedMillis,
+            int uncitedSweepCount,
+            boolean isForward) {
+        /** Creates the entry of a file that {@code userId} has uploaded. */
+        Entry(MediaId id, String userId, long chargedBytes, long uploadedMillis, int uncitedSweepCount) {
+            this(id, userId, chargedBytes, uploadedMillis, uncitedSweepCount, false);
+        }
+    }
 
     private final KeyValueStore store;
     private final MediaConfig config;
@@ -72,7 +84,12 @@ final class UploadLedger {
 
     void countUncitedSweep(Entry entry) {
         storeEntry(new Entry(
-                entry.id, entry.userId, entry.chargedBytes, entry.uploadedMillis, entry.uncitedSweepCount + 1));
+                entry.id,
+                entry.userId,
+                entry.chargedBytes,
+                entry.uploadedMillis,
+                entry.uncitedSweepCount + 1,
+                entry.isForward));
     }
 
     private void storeEntry(Entry entry) {
@@ -83,6 +100,7 @@ final class UploadLedger {
                         .writeLong(entry.chargedBytes)
                         .writeLong(entry.uploadedMillis)
                         .writeVarint(entry.uncitedSweepCount)
+                        .writeBoolean(entry.isForward)
                         .toByteArray());
     }
 
@@ -106,7 +124,8 @@ final class UploadLedger {
                 reader.readTrustedString(),
                 reader.readLong(),
                 reader.readLong(),
-                reader.getRemaining() == 0 ? 0 : reader.readVarint());
+                reader.getRemaining() == 0 ? 0 : reader.readVarint(),
+                reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     /** Returns up to {@code maxCount} entries that follow {@code previousId}, or the first ones if it is null. */

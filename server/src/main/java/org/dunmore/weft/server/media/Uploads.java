@@ -170,7 +170,7 @@ final class Uploads {
                         new MediaManifest(salt, contentType, fileName, receivedLength, blockHashes.toByteArray());
                 MediaId id = manifest.computeId();
                 DataDirectories.createPrivateDirectory(directory.getUploads());
-                file.completeFile(manifest, directory.getUploads().resolve(id.text()));
+                file.completeFile(manifest, userId, directory.getUploads().resolve(id.text()));
                 return id;
             }
         }

@@ -45,6 +45,9 @@ public final class Database implements AutoCloseable {
     /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
     static final int MIN_FORMAT_VERSION = 3;
 
+    /** The sequence number of a backup of this version includes the writes of its purge, which its source never had. */
+    private static final int PURGED_BACKUP_FORMAT_VERSION = 5;
+
     /** To avoid page faults a batch's memory is reused, unless it has grown beyond this. */
     private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
 
@@ -116,7 +119,13 @@ public final class Database implements AutoCloseable {
                 openValueLog(readOnly);
             }
             String damage = describeLogDamage(confirmed, logDamaged && version > 0);
-            history = RunHistory.readFrom(new OverlayStore(this), rocks.getLatestSequenceNumber(), readDatabaseId());
+            long purgeWriteCount = mode == Mode.SERVE && version == PURGED_BACKUP_FORMAT_VERSION && isBackup(version)
+                    ? ValueMover.estimatePurgeWriteCount(this)
+                    : 0;
+            history = RunHistory.readFrom(
+                    new OverlayStore(this),
+                    Math.max(0, rocks.getLatestSequenceNumber() - purgeWriteCount),
+                    readDatabaseId());
             copied = confirmed != null && isCopy(confirmed);
             mayLackWrites = damage != null || copied || (confirmed == null && version > 0);
             if (mode == Mode.SERVE) {
@@ -488,13 +497,17 @@ public final class Database implements AutoCloseable {
                         : "confirmed writes may be lost");
     }
 
+    /** A backup has no marker. */
+    private boolean isBackup(int version) {
+        return version > MIN_FORMAT_VERSION && !Files.exists(directory.resolve(CommitMarker.FILE_NAME));
+    }
+
     /** The loss is durable before the marker changes, and the marker before the version, so a crash here hides nothing. */
     private void prepareForWrites(int version, @Nullable String damage) {
         if (damage != null) {
             LOG.error("{}. Events that reached another server will be fetched from it", damage);
         }
-        // A backup has no marker.
-        boolean isBackup = version > MIN_FORMAT_VERSION && !Files.exists(directory.resolve(CommitMarker.FILE_NAME));
+        boolean isBackup = isBackup(version);
         applyWrites(store -> {
             history.startRun(store, mayLackWrites);
             if (damage != null || isBackup) {

@@ -31,7 +31,7 @@ final class ValueLog implements AutoCloseable {
     /** For a batch with fewer bytes of eligible values, a second sync would cost more than it saves. */
     static final int MIN_BATCH_BYTES = 128 << 10;
 
-    private static final int MIN_VALUE_BYTES = 4096;
+    static final int MIN_VALUE_BYTES = 4096;
     private static final int TARGET_FILE_BYTES = 64 << 20;
     private static final int BUFFER_BYTES = 128 << 10;
 

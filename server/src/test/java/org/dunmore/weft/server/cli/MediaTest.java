@@ -178,6 +178,96 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
+    void erasedForwardFreesItsQuotaAndLeavesTheFileToOtherForwarders() throws Exception {
+        JsonClient bob = addSouth();
+        restartWithSettings("south", "user_quota_mib = 1");
+        JsonClient carol = federation.registerUser("south", "carol");
+        TrainingRun.joinRoom(carol, roomId, "south");
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        List<String> bobForwardIds = List.of(citeFile(bob, roomId, uri), citeFile(bob, roomId, uri));
+        waitUntil(() -> Files.exists(getUploadPath("south", uri)));
+        String carolForwardId = citeFile(carol, roomId, uri);
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(200);
+        awaitEqualRooms();
+
+        eraseOnSouth(bob, bobForwardIds.getFirst());
+        assertThat(requestUpload(bob)).isEqualTo(403);
+        eraseOnSouth(bob, bobForwardIds.getLast());
+        assertThat(requestUpload(bob)).isEqualTo(200);
+        assertThat(requestUpload(carol)).isEqualTo(403);
+        assertThat(getUploadPath("south", uri)).exists();
+
+        eraseOnSouth(carol, carolForwardId);
+        assertThat(requestUpload(carol)).isEqualTo(200);
+        waitUntil(() -> !Files.exists(getUploadPath("south", uri)));
+        federation.stopServer("north");
+        assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
+    }
+
+    private void eraseOnSouth(JsonClient user, String eventId) {
+        user.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+        runOn("south", "erase");
+    }
+
+    private static int requestUpload(JsonClient user) throws Exception {
+        return sendRequest(createUpload(user).POST(BodyPublishers.ofByteArray(CONTENT)))
+                .statusCode();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadOutlastsTheLossOfItsLedgerEntry(boolean restores) throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("north");
+        Path dataDirectory = directory.resolve("north/data");
+        DataDirectories.copyFiles(dataDirectory, directory.resolve("snapshot"));
+        federation.startServer("north");
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        federation.stopServer("north");
+        Files.move(getMediaDirectory("north"), directory.resolve("snapshot/media"));
+        DataDirectories.deleteDirectory(dataDirectory);
+        Files.move(directory.resolve("snapshot"), dataDirectory);
+        if (restores) {
+            runOn("north", "restore", directory.resolve("backup"));
+        }
+
+        federation.startServer("north");
+        awaitEqualRooms();
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void recoveryDefersOnlyTheDeletionOfOlderUploadsAndEraseNamesThem() throws Exception {
+        addSouth();
+        federation.addServer("west");
+        TrainingRun.joinRoom(federation.registerUser("west", "carol"), TrainingRun.createRoom(alice, "other"), "north");
+        String oldUri = uploadFile(alice, CONTENT);
+        String oldEventId = citeFile(alice, roomId, oldUri);
+        awaitEqualRooms();
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("west");
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        String newUri = uploadFile(alice, CONTENT);
+        redactEvent(oldEventId);
+        redactEvent(citeFile(alice, roomId, newUri));
+        waitUntil(() -> !Files.exists(getUploadPath("north", newUri)));
+        Path oldPath = getUploadPath("north", oldUri);
+        assertThat(runOn("north", "erase"))
+                .contains("may cite it: the file " + oldPath.getFileName())
+                .doesNotContain(String.valueOf(getUploadPath("north", newUri).getFileName()));
+        assertThat(oldPath).exists();
+    }
+
+    @Test
     void fileComesThroughAnyRoomThatCitesIt() throws Exception {
         JsonClient bob = addSouth();
         String uri = uploadFile(alice, CONTENT);
@@ -278,13 +368,23 @@ class MediaTest extends FederationFixture {
         assertThat(runOn("north", "restore", backup)).contains(expected);
     }
 
-    /** A backup copies the uploads after its checkpoint, so it can hold a file without its ledger entry. */
-    @Test
-    void erasureDeletesAnUploadWithoutALedgerEntry() throws Exception {
+    /**
+     * A backup copies the uploads after its checkpoint, so it can hold a file without its ledger entry. A file of data format
+     * 5 does not name its uploader.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureDeletesAnUploadWithoutALedgerEntry(boolean namesUploader) throws Exception {
         Path backup = directory.resolve("backup");
         runOn("north", "backup", backup);
         String uri = uploadFile(alice, CONTENT);
         federation.stopServer("north");
+        if (!namesUploader) {
+            byte[] stored = Files.readAllBytes(getUploadPath("north", uri));
+            Files.write(
+                    getUploadPath("north", uri),
+                    Arrays.copyOf(stored, stored.length - "@alice:north".length() - Integer.BYTES));
+        }
         Files.move(getMediaDirectory("north"), backup.resolve("media"));
         DataDirectories.deleteDirectory(directory.resolve("north/data"));
         runOn("north", "restore", backup);

@@ -150,6 +150,54 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
+    void reactivatedAccountKeepsOnlyTheRoomsThatItJoinedAgain() throws Exception {
+        JsonClient bob = addSouth();
+        JsonClient carol = federation.registerUser("north", "carol");
+        String localRoomId = TrainingRun.createRoom(carol, "local");
+        TrainingRun.joinRoom(alice, localRoomId, "north");
+        createBackup("first");
+        runOn("north", "user", "deactivate", "alice");
+        waitUntil(() -> !isJoined(bob, "alice")
+                && carol.get("/rooms/" + localRoomId + "/joined_members")
+                                .path("joined")
+                                .size()
+                        == 1);
+        setPassword("reactivate", "alice");
+        JsonClient nextHolder = logIn("alice", setPassword("reset-password", "alice"));
+        TrainingRun.joinRoom(nextHolder, roomId, "south");
+        waitUntil(() -> isJoined(bob, "alice"));
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            restoreBackup("first");
+            federation.startServer("north");
+            awaitEqualRooms();
+            waitUntil(() -> nextHolder
+                    .get("/joined_rooms")
+                    .path("joined_rooms")
+                    .toString()
+                    .equals("[\"" + roomId + "\"]"));
+        }
+        TrainingRun.joinRoom(nextHolder, localRoomId, "north");
+        federation.stopServer("north");
+        federation.startServer("north");
+        TrainingRun.sendMessages(nextHolder, localRoomId, 1);
+        assertThat(nextHolder.get("/joined_rooms").path("joined_rooms")).hasSize(2);
+    }
+
+    @Test
+    void keptLoginKeepsItsLaterFilter() {
+        createBackup("first");
+        String filterId = alice.post(
+                        "/user/@alice:north/filter", Map.of("room", Map.of("timeline", Map.of("limit", 1))))
+                .path("filter_id")
+                .asString();
+        restoreBackup("first");
+        federation.startServer("north");
+        assertThat(alice.get("/sync?filter=" + filterId).at("/rooms/join/" + roomId + "/timeline/events"))
+                .hasSize(1);
+    }
+
+    @Test
     void lostReactivationEndsNoMembership() throws Exception {
         JsonClient bob = addSouth();
         runOn("north", "user", "deactivate", "alice");

@@ -36,6 +36,12 @@ public final class Accounts {
     /** Marks a deactivation from a backup, which a lost reactivation may have followed. */
     private static final String UNCONFIRMED = "unconfirmed";
 
+    /** Counts the reactivations that followed the end of all memberships. */
+    private static final String REACTIVATION_COUNT = "reactivation_count";
+
+    /** Marks an account whose memberships are those of a backup from before its reactivation. */
+    private static final String STALE_MEMBERSHIPS = "stale_memberships";
+
     private final ServerContext context;
     private final Devices devices;
     private final JsonTable accounts;
@@ -85,14 +91,39 @@ public final class Accounts {
 
     /** Makes the accounts, logins and registration tokens of a stopped server, {@code target}, those of {@code source}. */
     public static void copyCredentials(KeyValueStore source, KeyValueStore target) {
+        JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
+        List<ObjectNode> reactivatedAccounts = new JsonTable(source, Table.ACCOUNTS)
+                .list().stream()
+                        .filter(account -> getReactivationCount(account)
+                                > getReactivationCount(targetAccounts.find(
+                                        account.get("user_id").stringValue())))
+                        .toList();
         for (Table table : List.of(Table.ACCOUNTS, Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS)) {
             List<byte[]> keys = new ArrayList<>();
             target.scanPrefix(table.createKey(), (key, _) -> keys.add(key));
             keys.forEach(target::delete);
             source.copyPrefix(table.createKey(), target);
         }
+        reactivatedAccounts.forEach(account -> targetAccounts.put(
+                account.put(STALE_MEMBERSHIPS, true), account.get("user_id").stringValue()));
         // A device's number identifies its transactions, so none may be issued twice.
         new Counter(target, Devices.COUNTER_NAME).raiseValue(new Counter(source, Devices.COUNTER_NAME).getValue());
+    }
+
+    private static int getReactivationCount(@Nullable ObjectNode account) {
+        return account == null ? 0 : account.path(REACTIVATION_COUNT).asInt(0);
+    }
+
+    /** Returns, once after a restore, the users whose stored memberships all ended before a later reactivation. */
+    public List<String> takeUsersWithStaleMemberships() {
+        List<String> userIds = new ArrayList<>();
+        for (ObjectNode account : accounts.list()) {
+            if (account.remove(STALE_MEMBERSHIPS) != null) {
+                userIds.add(account.get("user_id").stringValue());
+                accounts.put(account, userIds.getLast());
+            }
+        }
+        return userIds;
     }
 
     /** Creates an account for the operator, even one that stored history names, and returns the user ID. */
@@ -123,7 +154,7 @@ public final class Accounts {
     /** Deletes the password and all logins, keeps the user ID reserved, and returns it. It works on a full disk. */
     public String deactivateUser(String localpart) {
         String userId = getExistingUserId(localpart);
-        accounts.put(JsonFields.createObject().put("user_id", userId).put(DEACTIVATED, true), userId);
+        accounts.put(createAccount(userId).put(DEACTIVATED, true), userId);
         deactivatedUserIds.add(userId);
         unconfirmedUserIds.remove(userId);
         devices.deleteAllDevices(userId, null);
@@ -142,6 +173,10 @@ public final class Accounts {
                 deactivationListener.run();
                 throw new MatrixException(
                         409, "M_UNKNOWN", "user " + userId + " has not yet left all rooms; repeat the command later");
+            }
+            if (!hasMembership.test(userId)) {
+                ObjectNode account = createAccount(userId);
+                accounts.put(account.put(REACTIVATION_COUNT, getReactivationCount(account) + 1), userId);
             }
             deactivatedUserIds.remove(userId);
             storeAccount(userId, passwordHash);
@@ -263,9 +298,15 @@ public final class Accounts {
     }
 
     private void storeAccount(String userId, @Nullable ObjectNode passwordHash) {
-
-        ObjectNode account = JsonFields.createObject().put("user_id", userId);
+        ObjectNode account = createAccount(userId);
         accounts.put(passwordHash == null ? account : account.set("argon2id", passwordHash), userId);
+    }
+
+    /** Returns an account with only the fields that outlast a deactivation and a change of the password. */
+    private ObjectNode createAccount(String userId) {
+        ObjectNode account = JsonFields.createObject().put("user_id", userId);
+        int reactivationCount = getReactivationCount(accounts.find(userId));
+        return reactivationCount == 0 ? account : account.put(REACTIVATION_COUNT, reactivationCount);
     }
 
     private String getExistingUserId(String localpart) {

@@ -41,6 +41,7 @@ public final class Memberships {
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         declinedInvites = new DeclinedInvites(context, rooms);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
+        accounts.takeUsersWithStaleMemberships().forEach(deferredLeaves::repeatLostLeaves);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
     }
