@@ -6,4 +6,4 @@
 - **Fix.** `ForwardVerifier` rescans a file's citations whenever one is verified, and all citations at a start. It fetches what a local user forwards, and makes it that user's upload.
 - **Not done.** The file is still lost if the original is erased before the fetch ends, or if a full quota leaves it in the cache and it is evicted. The uploader's server cannot know of the forward.
 - **Test.** `MediaTest.unopenedForwardsOutlastTheOriginal`.
-- **Cost.** A forward transfers the file at once, and counts toward the quotas. The forwarder has an uploader's right until the file is deleted.
+- **Cost.** A forward transfers the file at once, and counts toward the quotas.
