@@ -19,6 +19,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Head;
@@ -132,9 +133,12 @@ public final class BundleImport {
         finishRoom();
         unreadRoomIds.forEach(roomId -> incompleteRooms.add(new IncompleteRoom(roomId.toString(), "not read")));
         unreadRoomIds.clear();
-        if (answeredLossId != null && failure == null && incompleteRooms.isEmpty()) {
-            bundles.recovery.recordBundleComparison(
-                    bundles.directory.getPeer(requireNonNull(writerName)), answeredLossId, listedRoomIds);
+        if (writerName != null) {
+            Peer writer = bundles.directory.getPeer(writerName);
+            bundles.recovery.detectReturnedEvents(writer, listedRoomIds);
+            if (failure == null && incompleteRooms.isEmpty()) {
+                bundles.recovery.recordBundleComparison(writer, answeredLossId, listedRoomIds);
+            }
         }
         return new Report(
                 writerName,

@@ -236,14 +236,27 @@ public final class RoomRecovery implements RecoveryGate {
         return uncomparedPeers.findLossId();
     }
 
-    /** Takes a completely imported bundle of {@code peer}, with all its {@code roomIds}, in place of a list. */
-    public void recordBundleComparison(Peer peer, long lossId, Collection<RoomId> roomIds) {
-        if (Objects.equals(findLossId(), lossId)) {
+    /** Records a loss if a bundle of {@code peer} has returned events that this server wrote before its start. */
+    public void detectReturnedEvents(Peer peer, Collection<RoomId> roomIds) {
+        roomIds.stream()
+                .flatMap(roomId -> Stream.ofNullable(context.rooms().findRoom(roomId)))
+                .filter(completeness::detectReturnedEvents)
+                .forEach(_ -> recordLoss(peer));
+    }
+
+    /**
+     * Takes a completely imported bundle of {@code peer}, with all its {@code roomIds}, in place of a list. After a loss, only
+     * one that repeats its {@code lossId} counts.
+     */
+    public void recordBundleComparison(Peer peer, @Nullable Long lossId, Collection<RoomId> roomIds) {
+        if (!uncomparedPeers.isActive()) {
+            hasBundleComparison = true;
+        } else if (Objects.equals(findLossId(), lossId)) {
             roomIds.forEach(roomId -> completeness.recordCompared(roomId, peer));
             uncomparedPeers.recordCompared(peer);
             hasBundleComparison = true;
-            alarm.wakeNow();
         }
+        alarm.wakeNow();
     }
 
     @Override
