@@ -35,6 +35,7 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | Bug | Test | Result |
 |---|---|---|
 | A truncated log without `CONFIRMED` | `LogDamageTest.truncatedLogFailsVerificationWithoutTheCommitMarker` | Half of the log is gone, and verification passes |
+| An automatic seal of an honest user | `HonestSealFaultTest.slowReturnOfOwnLostEventsVoidsNothing` | A restored server fetches its own lost events for about 25 minutes, and its muted user posts meanwhile. `EvasionEvidence.recordHoldings` counts only other origins' events as progress; with those in the backlog the same run passes. Found by seed 42 of `randomFaultsVoidNothing`, which also needs sends on a full disk that a real server refuses |
 | A retry after a restore | `LostTransactionTagTest` | 744 of 1,000 transactions of a split have no tag, although the restore follows the heal |
 | A wiped server whose only join resolution dropped | `UnreportedRoomTest.wipedServerRecoversARoomInWhichResolutionDroppedItsJoin` | The room is not back after 60 s |
 | [A wiped server without seeds](room-recovery.md#remaining-weaknesses) | `UnreportedRoomTest.wipedServerWithoutSeedsAnswersOnlyWithItsRooms` | It answers without its room if the other member is metered. An unmetered one dialed in time |
@@ -44,7 +45,7 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | Descriptors choose dial targets | `UntrustedClaimTest.descriptorOfARemoteServerCausesNoDialToLoopback` | The node asks for dials to a loopback address. A fix in the transport would need a test there |
 | Erased text on a server that has left | `ErasureTest.serverThatHasLeftErasesATextThatIsRedactedLater` | It keeps the text |
 | Login lockout behind one NAT | `ClientDeviationTest.knownDeviceLogsInDespiteFailedLoginsFromItsAddress` | 429 for 20 s, for the right password and a known device |
-| `/holders` confirms a hidden event's ID | `ClientDeviationTest.holdersDoNotConfirmTheIdOfAHiddenEvent` | 200, where `/event` gives 404 |
+| `/holders` and receipts confirm a hidden event's ID | `ClientDeviationTest.holdersDoNotConfirmTheIdOfAHiddenEvent`, `receiptDoesNotConfirmTheIdOfAHiddenEvent` | 200, where `/event` gives 404 |
 | The holder count just after a cut | `HolderCountTest.countJustAfterACutIncludesTheWholeSide` | 3 of the 6 reachable holders |
 | Unread counts | `ClientDeviationTest.noticeIsNoNotification`, `mentionIsAHighlight` | A notice counts, and a mention is no highlight |
 
@@ -68,9 +69,10 @@ These have no new test. The scenarios ran with `./weft scenario simulate` at 04a
 | Offers fill a link | Generated network 20267 | 58.6 s, for 60 |
 | `hostile-crashes` | `audit/hostile-crashes.json --seed 80107` | Passes, but the simulator has neither the HTTP API nor the checker |
 | Indivisible packs: no heal in 300 s | 6 + 6 servers, 256 kbit/s, 600 ms, one burst of 5,285 messages of 1,000 letters on each side, seeds 1 to 4 | 160 to 173 s, for a bound of about 160. The simulated TCP uses about 60% of this link, so the excess cannot be laid on the servers; it needs a real run |
+| A member behind NAT misses a metered joiner | Three servers; the joiner joins in a split, and the third server is down at the heal | The joiner's message arrives in 1 s. Larger networks were not run |
 | Search tells `ß` from `ss` | `/search` for `STRASSE` | Finds `Straße` |
 
 ## Not run
 
-`scale/backlog` and `scale/eight-sites`; forks that fill the heap; the six unrecorded seeds of the sweep; an operator's erasure that blocks replication or lapses; a member behind NAT that misses a
-metered joiner; the IDs that receipts, `/late` and heads confirm; a slow clock that makes messages late; `/keys/upload`; and the allowances of c59fb16, 2d7f5d9, d81ceb1, 0581804, 5f74569 and 75f6560.
+`scale/backlog` and `scale/eight-sites`; forks that fill the heap (`StateMemoryTest` has state events); the six unrecorded seeds of the sweep; an operator's erasure that blocks replication or lapses;
+the IDs that `/late` and heads confirm; a slow clock that makes messages late; `/keys/upload`; and the allowances of c59fb16, 2d7f5d9, d81ceb1, 0581804, 5f74569 and 75f6560.

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Server 0 removes or mutes the user of the honest server 1 across a split, and faults delay the heal for minutes or hours.
@@ -115,6 +116,25 @@ class HonestSealFaultTest {
                             simulation.getServers().subList(0, serverIndex), simulation.selectServers(serverIndex));
             simulation.runFor(60_000);
         }
+
+        healNetwork();
+    }
+
+    /** The events that the restored server 1 has lost precede the change, and take about 25 minutes to return. */
+    @Test
+    @ExpectedToFail("only events of other origins count as progress toward the change")
+    void slowReturnOfOwnLostEventsVoidsNothing() {
+        startServers(16_000);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        sendBacklog(1, 1500, 3000);
+        awaitConfirmedEvents(0);
+        awaitConfirmedEvents(2);
+        fixture.splitNetwork(1);
+        changeRights("mute");
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        simulation.repeatAction(5000, this::sendChatMessage);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(2_400_000);
 
         healNetwork();
     }

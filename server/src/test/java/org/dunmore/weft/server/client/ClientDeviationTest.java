@@ -56,13 +56,27 @@ class ClientDeviationTest {
     @Test
     @ExpectedToFail("/holders does not apply the history visibility")
     void holdersDoNotConfirmTheIdOfAHiddenEvent() {
+        String eventId = sendHiddenMessage();
+
+        bo.get("/_weft/client/v1" + roomPath + "/holders/" + eventId).assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    @ExpectedToFail("receipts do not apply the history visibility")
+    void receiptDoesNotConfirmTheIdOfAHiddenEvent() {
+        String eventId = sendHiddenMessage();
+
+        bo.post(roomPath + "/receipt/m.read/" + eventId, "{}").assertError(404, "M_NOT_FOUND");
+    }
+
+    /** Returns the ID of a message that precedes the join of {@link #bo}, who may not read it. */
+    private String sendHiddenMessage() {
         amal.put(roomPath + "/state/m.room.history_visibility", "{'history_visibility':'joined'}")
                 .assertOk();
         String eventId = amal.sendText(roomId, "hidden").getString("event_id");
         bo.joinRoom(roomId);
         bo.get(roomPath + "/event/" + eventId).assertError(404, "M_NOT_FOUND");
-
-        bo.get("/_weft/client/v1" + roomPath + "/holders/" + eventId).assertError(404, "M_NOT_FOUND");
+        return eventId;
     }
 
     /** Returns the counts of a member for whom a message with {@code content} is the only unread one. */
