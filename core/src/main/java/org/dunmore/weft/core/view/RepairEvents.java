@@ -28,16 +28,8 @@ final class RepairEvents {
                 Json.MAPPER.writeValueAsBytes(content));
     }
 
-    static boolean isRepair(Room room, StateEvent event) {
-        return findRevocationId(room, event) != null;
-    }
-
-    static boolean isRepairOf(Room room, StateEvent event, StateEvent revocation) {
-        return event.getSender().equals(revocation.getSender())
-                && formatId(revocation).equals(findRevocationId(room, event));
-    }
-
-    private static @Nullable String findRevocationId(Room room, StateEvent event) {
+    /** Returns null unless {@code event} is a repair. */
+    static @Nullable String findRevocationId(Room room, StateEvent event) {
         JsonNode marker = Contents.parseContent(
                         room.getEvent(event.getPosition()).getBody())
                 .path(MARKER);

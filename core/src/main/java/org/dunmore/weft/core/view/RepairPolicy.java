@@ -24,7 +24,8 @@ public final class RepairPolicy {
     public enum Obstacle {
         BEFORE_UPGRADE,
         TOO_MANY_REPAIRS,
-        UNAUTHORIZED
+        UNAUTHORIZED,
+        UNCONFIRMED_PROMOTION
     }
 
     /** Receives a lost revocation that a moderator must repeat, at most once after each start. */
@@ -60,8 +61,14 @@ public final class RepairPolicy {
         return getRepairs(room).scanEvents();
     }
 
+    /** Returns whether the last {@link #pollRepair} ended before it had examined all revocations. */
+    public boolean hasUnfinishedPass(Room room) {
+        return getRepairs(room).hasUnfinishedPass();
+    }
+
     /**
-     * Returns the next event that this server should author, or null. It is valid until the room's next event.
+     * Returns the next event that this server should author, or null. It is valid until the room's next event. One call
+     * examines a bounded number of events.
      *
      * @param nowMillis the monotonic time
      */

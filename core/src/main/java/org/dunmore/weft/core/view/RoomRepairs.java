@@ -1,13 +1,14 @@
 package org.dunmore.weft.core.view;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -22,14 +23,17 @@ final class RoomRepairs {
     private static final long MIN_DELAY_MILLIS = 1000;
     private static final long MAX_DELAY_MILLIS = 600_000;
 
+    /** A step reads one event, or evaluates one candidate. */
+    private static final int MAX_STEPS_PER_POLL = 64;
+
     private record Key(String type, String stateKey) {}
+
+    private record HistoryKey(Key key, RevocationKind kind) {}
 
     /** A local user's event that may be a revocation. Its content is read only once it has left the lineage of its key. */
     private static final class Candidate {
         final StateEvent event;
         final RevocationKind kind;
-        final List<StateEvent> keyEvents;
-        final int laterEventsIndex;
 
         @Nullable
         LocalRevocation revocation;
@@ -37,12 +41,11 @@ final class RoomRepairs {
         int attemptCount;
         long nextAttemptMillis = Long.MIN_VALUE;
         boolean isReported;
+        boolean isObsolete;
 
-        Candidate(StateEvent event, RevocationKind kind, List<StateEvent> keyEvents) {
+        Candidate(StateEvent event, RevocationKind kind) {
             this.event = event;
             this.kind = kind;
-            this.keyEvents = keyEvents;
-            laterEventsIndex = keyEvents.size();
         }
     }
 
@@ -51,17 +54,27 @@ final class RoomRepairs {
     private final String serverName;
     private final int baselinePosition;
     private final BiConsumer<StateEvent, Obstacle> obstacleListener;
-    private final Set<Candidate> candidates = new LinkedHashSet<>();
+    private final List<Candidate> candidates = new ArrayList<>();
 
-    /** For each key of a candidate, the events that follow the first one in the log. */
+    /** For each key, the events from any user's first possible revocation on, in the order of the log. */
     private final Map<Key, List<StateEvent>> eventsByKey = new HashMap<>();
+
+    private final Map<HistoryKey, KeyHistory> histories = new HashMap<>();
+
+    /** By server name, the last state event of its users since the first candidate. */
+    private final Map<String, StateEvent> lastEventsByServer = new HashMap<>();
 
     private int scannedCount;
     private int scannedFrontier = StateGraph.EMPTY_FRONTIER;
-    private boolean needsEvaluation;
+    private int mergeCount;
+    private int passMergeCount;
+    private boolean needsPass;
 
-    /** Whether a repair waits for its sender's rights, which also an event without a concurrent one can grant. */
-    private boolean hasUnauthorizedRepair;
+    /** The candidates that the current pass has yet to evaluate. It starts at the newest, whose repair covers older ones. */
+    private int remainingCount;
+
+    /** Whether a repair waits for its sender's rights or a confirmation, which also an event without a concurrent one gives. */
+    private boolean hasBlockedRepair;
 
     RoomRepairs(
             Room room,
@@ -80,67 +93,100 @@ final class RoomRepairs {
     boolean scanEvents() {
         StateGraph graph = room.getStateGraph();
         if (scannedCount == graph.getCommittedEventCount()) {
-            return needsEvaluation;
+            return needsPass || hasUnfinishedPass();
         }
         boolean isLinear = true;
         for (; scannedCount < graph.getCommittedEventCount(); scannedCount++) {
             StateEvent event = graph.getEvent(scannedCount);
             Key key = new Key(event.getType(), event.getStateKey());
-            List<StateEvent> keyEvents = eventsByKey.get(key);
+            RevocationKind kind = RevocationKind.findKind(event);
+            List<StateEvent> keyEvents =
+                    kind == null ? eventsByKey.get(key) : eventsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
             if (keyEvents != null) {
                 keyEvents.add(event);
             }
-            RevocationKind kind = RevocationKind.findKind(event);
             if (kind != null && Identifiers.isUserOfServer(event.getSender(), serverName)) {
-                candidates.add(new Candidate(event, kind, eventsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1))));
+                candidates.add(new Candidate(event, kind));
+            }
+            if (!candidates.isEmpty()) {
+                lastEventsByServer.put(Identifiers.getServerName(event.getSender()), event);
             }
             isLinear &= event.getFrontierBefore() == scannedFrontier;
             scannedFrontier = event.getFrontierAfter();
         }
         // An event that follows all others changes only its own key, and its sender has seen that key's value.
-        needsEvaluation |= !candidates.isEmpty()
-                && (hasUnauthorizedRepair || !isLinear || room.getCurrentFrontier() != scannedFrontier);
-        return needsEvaluation;
+        boolean hasMerge = !isLinear || room.getCurrentFrontier() != scannedFrontier;
+        if (hasMerge) {
+            mergeCount++;
+        }
+        needsPass |= !candidates.isEmpty() && (hasMerge || hasBlockedRepair || hasUnfinishedPass());
+        return needsPass || hasUnfinishedPass();
     }
 
-    /** Returns the next event that the current state needs, or null. */
+    boolean hasUnfinishedPass() {
+        return remainingCount > 0;
+    }
+
+    /** Returns the next event that the current state needs, or null at the end of a slice or a pass. */
     @Nullable
     EventBody pollRepair(long nowMillis) {
         if (!scanEvents()) {
             return null;
         }
-        boolean isDelayed = false;
-        hasUnauthorizedRepair = false;
-        for (Iterator<Candidate> iterator = candidates.iterator(); iterator.hasNext(); ) {
-            Candidate candidate = iterator.next();
+        if (!hasUnfinishedPass()) {
+            startPass();
+        }
+        for (int stepCount = 0; stepCount < MAX_STEPS_PER_POLL && hasUnfinishedPass(); ) {
+            Candidate candidate = candidates.get(remainingCount - 1);
             StateEvent event = candidate.event;
             StateEvent current =
                     room.getStateGraph().getStateEvent(room.getCurrentFrontier(), event.getType(), event.getStateKey());
             if (current != null && current.hasInLineage(event)) {
+                remainingCount--;
                 continue;
             }
-            if (candidate.revocation == null) {
-                candidate.revocation = new LocalRevocation(views.getView(room), event, candidate.kind);
-            }
-            if (!candidate.revocation.hasTargets()) {
-                iterator.remove();
+            stepCount++;
+            KeyHistory history = getHistory(candidate);
+            if (history.advanceIndex(mergeCount, passMergeCount)) {
                 continue;
             }
-            EventBody repair = createRepair(candidate, candidate.revocation, current);
+            remainingCount--;
+            EventBody repair = createRepair(candidate, history, current);
+            needsPass |= repair != null;
             if (repair != null && nowMillis >= candidate.nextAttemptMillis) {
                 candidate.attemptCount++;
                 candidate.nextAttemptMillis = nowMillis + computeDelayMillis(candidate);
                 return repair;
             }
-            isDelayed |= repair != null;
         }
-        needsEvaluation = isDelayed;
         return null;
     }
 
-    private @Nullable EventBody createRepair(
-            Candidate candidate, LocalRevocation revocation, @Nullable StateEvent current) {
-        revocation.addLaterEvents(candidate.keyEvents.subList(candidate.laterEventsIndex, candidate.keyEvents.size()));
+    private void startPass() {
+        candidates.removeIf(candidate -> candidate.isObsolete);
+        remainingCount = candidates.size();
+        passMergeCount = mergeCount;
+        needsPass = false;
+        hasBlockedRepair = false;
+    }
+
+    private KeyHistory getHistory(Candidate candidate) {
+        Key key = new Key(candidate.event.getType(), candidate.event.getStateKey());
+        return histories.computeIfAbsent(
+                new HistoryKey(key, candidate.kind),
+                _ -> new KeyHistory(
+                        views.getView(room), candidate.kind, serverName, requireNonNull(eventsByKey.get(key))));
+    }
+
+    private @Nullable EventBody createRepair(Candidate candidate, KeyHistory history, @Nullable StateEvent current) {
+        if (candidate.revocation == null) {
+            candidate.revocation = new LocalRevocation(views.getView(room), history, candidate.event, candidate.kind);
+        }
+        LocalRevocation revocation = candidate.revocation;
+        if (!revocation.hasTargets()) {
+            candidate.isObsolete = true;
+            return null;
+        }
         candidate.attemptCount = Math.max(candidate.attemptCount, revocation.getRepairCount());
         Map<String, Long> values = revocation.computeValues(current);
         if (values.isEmpty()) {
@@ -154,12 +200,31 @@ final class RoomRepairs {
             reportObstacle(candidate, Obstacle.TOO_MANY_REPAIRS);
             return null;
         }
-        EventBody repair = revocation.createRepair(values);
-        if (repair == null) {
-            hasUnauthorizedRepair = true;
-            reportObstacle(candidate, Obstacle.UNAUTHORIZED);
+        Map<String, Long> permittedValues = revocation.filterPermittedValues(values);
+        Map<String, Long> confirmedValues =
+                revocation.filterConfirmedValues(permittedValues, current, this::isConfirmed);
+        if (confirmedValues.isEmpty()) {
+            hasBlockedRepair = true;
+            reportObstacle(
+                    candidate, permittedValues.isEmpty() ? Obstacle.UNAUTHORIZED : Obstacle.UNCONFIRMED_PROMOTION);
+            return null;
         }
-        return repair;
+        return revocation.createRepair(confirmedValues, current);
+    }
+
+    /**
+     * Returns whether no revocation of the sender of {@code promotion} that is concurrent with it can still arrive: each
+     * other server with a joined user above that sender has written a state event that has it in its past.
+     */
+    private boolean isConfirmed(StateEvent promotion) {
+        StateGraph graph = room.getStateGraph();
+        PowerLevels levels = graph.getPowerLevels(promotion.getReplacedEvent());
+        return levels.listUsersAbove(levels.getUserLevel(promotion.getSender())).stream()
+                .filter(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN)
+                .map(Identifiers::getServerName)
+                .filter(name -> !name.equals(serverName) && !Identifiers.isUserOfServer(promotion.getSender(), name))
+                .map(lastEventsByServer::get)
+                .allMatch(event -> event != null && graph.includesEvent(event.getFrontierAfter(), promotion));
     }
 
     private void reportObstacle(Candidate candidate, Obstacle obstacle) {

@@ -30,6 +30,9 @@ final class RevocationRepairer {
     /** The interval for a delayed repair, and in a large catch-up, where each check resolves the state. */
     private static final long SLOW_RETRY_MILLIS = 1000;
 
+    /** Lets the event loop serve other rooms between the slices of a long search. */
+    private static final long SLICE_INTERVAL_MILLIS = 1;
+
     private static final int MAX_INITIAL_ROOMS_PER_TASK = 16;
     private static final int MAX_REPAIRS_PER_TASK = 16;
 
@@ -123,7 +126,7 @@ final class RevocationRepairer {
         for (int count = 0; count < MAX_REPAIRS_PER_TASK && isReady(room); count++) {
             EventBody body = policy.pollRepair(room, getNowMillis());
             if (body == null) {
-                return SLOW_RETRY_MILLIS;
+                return policy.hasUnfinishedPass(room) ? SLICE_INTERVAL_MILLIS : SLOW_RETRY_MILLIS;
             }
             try {
                 context.rooms().authorEvent(room, body);
@@ -146,6 +149,7 @@ final class RevocationRepairer {
             case BEFORE_UPGRADE -> "the merge precedes the upgrade of this server";
             case TOO_MANY_REPAIRS -> "it has reached the limit of " + RepairPolicy.MAX_REPAIRS + " repairs";
             case UNAUTHORIZED -> "its sender is not joined or lacks the power level";
+            case UNCONFIRMED_PROMOTION -> "it would make a promotion permanent that a concurrent ban may yet cancel";
         };
         LOG.warn(
                 "a merge in {} changed the effect of {} by {}, which is not repaired because {}",

@@ -64,6 +64,8 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
             runStep();
         }
         settleHonestServers();
+        confirmPromotions();
+        settleHonestServers();
 
         stored = west.getRoom(room);
         Map<Boolean, List<StateEvent>> events = listStateEvents(west).stream()
@@ -128,6 +130,16 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
                         "{'join_rule':'" + chooseElement(List.of("public", "public", "invite")) + "'}");
             default -> sender.joinRoom(room);
         };
+    }
+
+    /** A repair that would make a promotion permanent waits for a state event of each server that could cancel that. */
+    private void confirmPromotions() {
+        for (TestUser user : users) {
+            if (getMembership(user) == Membership.JOIN) {
+                manualIds.add(user.joinRoom(room));
+                exchangeEvents();
+            }
+        }
     }
 
     /** All honest servers repair at once, so their repairs conflict. */

@@ -1,0 +1,38 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The search for repairs is near-linear and sliced. Allocated bytes measure its work, whatever the machine's load is. */
+class RepairCostTest extends ThreeServerRoom {
+    private static final int CHANGE_COUNT = 2000;
+    private static final long MAX_BYTES_PER_CHANGE = 50_000;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void searchesManyLostDemotionsInSlices(boolean hasSenderLeft) {
+        for (int index = 1; index <= CHANGE_COUNT; index++) {
+            setLevel(westAdmin, moderator, index % 2);
+        }
+        if (hasSenderLeft) {
+            westAdmin.setMembership(room, westAdmin, "leave");
+        }
+        setLevel(eastAdmin, member, 10);
+        exchangeEvents();
+        west.runTasks();
+        assertThat(getLevel(moderator)).as("the level after the first slice").isEqualTo(50);
+
+        long startBytes = getAllocatedBytes();
+        west.advanceSeconds(CHANGE_COUNT / 10);
+
+        assertThat(getAllocatedBytes() - startBytes).isLessThan(CHANGE_COUNT * MAX_BYTES_PER_CHANGE);
+        assertThat(getLevel(moderator)).isEqualTo(hasSenderLeft ? 50 : 0);
+    }
+
+    private static long getAllocatedBytes() {
+        return ((com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
+    }
+}
