@@ -10,7 +10,7 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | Bug | Test | Result |
 |---|---|---|
 | [Honest trials fill a thin link](trials-under-attack.md): generated network 20655 | `GeneratedNetworkTest.healsWhileManyServersRequestTheSameGap` | No heal in 90 s, for 60. The test keeps one of the 35 rooms, which is as late and takes 78 CPU-seconds in place of 146 |
-| Request floods fill a thin link: 20605 | `GeneratedNetworkTest.healsDespiteRequestFloodsOnAThinLink` | No heal in 90 s |
+| Request floods fill a thin link: 20605 | `GeneratedNetworkTest.healsDespiteRequestFloodsOnAThinLink` | No heal in 90 s, but 22 s at 25194c8. There, three of the seeds 20605 to 20610 of this one network take 72 s or over 90, so the test runs 16 seeds |
 | Bytes and live messages in a heal; the test that fec449e withdrew | `GeneratedNetworkTest.smallNetworksHealWithinTheirTargetsAndGuards` | Network 109: 1.66 times the permitted bytes, and a delivery p99 of 5.6 s, for 2 |
 | Forks over 256 kbit/s, without the pinned seeds | `ForksOverSlowLinkTest.forksReachAServerWhoseOnlyNeighborIsHostileOnEverySeed` | Stops at seed 2 of 96, with 9,459 of 10,376 events after 60 s |
 | A trickling source beside 0.5 Mbit/s | `TrickleOverSlowLinkTest` | No heal in 60 s of a gap of 25 s. With a gap of 19 s: 32 to 43 s at four ranks, 58 s and over 60 s at the others |

@@ -7,7 +7,6 @@ import java.util.stream.LongStream;
 import org.dunmore.weft.lab.scenario.ScenarioGenerator.Feature;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Generated networks that miss a promise or a guard. {@code ./weft scenario sweep} runs any number of all sizes. */
@@ -30,7 +29,8 @@ class GeneratedNetworkTest {
     @Test
     @ExpectedToFail("each server answers a flood until it has detected it, and nothing bounds their sum on a link")
     void healsDespiteRequestFloodsOnAThinLink() {
-        assertHealsInTime(new ScenarioGenerator(20605).getScenario().source(), SweepResult.BODIES_PER_EVENT);
+        assertHealsInTime(
+                (ObjectNode) new ScenarioGenerator(20605).getScenario().source(), 20606, SweepResult.BODIES_PER_EVENT);
     }
 
     /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s. */
@@ -44,16 +44,22 @@ class GeneratedNetworkTest {
         source.putArray("rooms").add(largeRoom);
         ScenarioOptions.listSteps(source, "fill").forEach(step -> step.put("rate", 20_000));
 
-        assertHealsInTime(source, 2 * SweepResult.BODIES_PER_EVENT);
+        assertHealsInTime(source, 20655, 2 * SweepResult.BODIES_PER_EVENT);
     }
 
-    /** P4's bound is 60 s in these networks, so a longer timeout would only cost time. */
-    private static void assertHealsInTime(JsonNode source, int bodiesPerEvent) {
+    /**
+     * Runs one network with 16 seeds, and stops at the first late heal, because a single run flips with the timing. P4's
+     * bound is 60 s in these networks, so a longer timeout would only cost time.
+     */
+    private static void assertHealsInTime(ObjectNode source, int firstSeed, int bodiesPerEvent) {
         ScenarioOptions.listSteps(source, "await_convergence").forEach(step -> step.put("timeout_s", 60));
-        SimulatedRun run = new SimulatedRun(
-                ScenarioParser.parseScenario(source.toString()), new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
+        for (int seed = firstSeed; seed < firstSeed + 16; seed++) {
+            Scenario scenario =
+                    ScenarioParser.parseScenario(source.put("seed", seed).toString());
+            SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
 
-        assertThat(run.runScenario().get("failure")).isNull();
+            assertThat(run.runScenario().get("failure")).as("seed %d", seed).isNull();
+        }
     }
 
     /** Attacks are slow to simulate, so only the network for {@code HOSTILE} has them, and no fork flood. */
