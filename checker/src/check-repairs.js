@@ -1,8 +1,9 @@
 // A ban, kick, demotion or seal holds after a heal, and servers repair only what docs/resolution.md allows.
 import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
-import { formatId, getServerName, parseEventId } from "./identifiers.js";
+import { formatId, getServerName } from "./identifiers.js";
 import { findIgnoredEvent } from "./moderation.js";
+import { findRepairedId } from "./repair-marker.js";
 import { hasEmptyKey } from "./state.js";
 import { includesEvent } from "./state-graph.js";
 
@@ -20,12 +21,6 @@ import { includesEvent } from "./state-graph.js";
 
 /** Further repairs of one revocation wait, so a record can end before the next. */
 const MAX_UNDELAYED_REPAIRS = 8;
-
-/** The ID of the revocation that `event` repairs, if it has a valid marker. @param {StateEvent} event */
-export function findRepairedId({ content, replaced }) {
-  const marker = content["org.dunmore.weft.repair"];
-  return marker?.replaces === (replaced ? formatId(replaced.id) : "") ? parseEventId(marker.revocation) : undefined;
-}
 
 /** @param {StateEvent | undefined} event */
 const isJoinOrInvite = (event) => ["join", "invite"].includes(event?.content.membership);
@@ -107,6 +102,33 @@ function isRepeatable({ room: { stateGraph }, frontier }, { revocation, getValue
   return stateGraph.rules?.authorizeEvent({ ...revocation, content }, lookup);
 }
 
+/**
+ * Whether a repair of `revocation` would copy an unconfirmed promotion to its sender's level or above.
+ * @param {import("./replica.js").Replica} replica @param {StateEvent} revocation @param {StateEvent | undefined} current
+ */
+function awaitsConfirmation({ room: { stateGraph }, frontier }, revocation, current) {
+  /** @param {StateEvent | undefined} event @param {string} userId */
+  const getLevel = (event, userId) => stateGraph.rules?.getUserLevel(event?.content, userId) ?? 0;
+  /** @param {StateEvent} promotion */
+  const isConfirmed = (promotion) => {
+    const confirmingEvents = stateGraph.table.events.slice(1).filter((event) => event.hasAncestor(promotion));
+    const servers = new Set([revocation, promotion, ...confirmingEvents].map(({ sender }) => getServerName(sender)));
+    return [...(stateGraph.rules?.creators ?? []), ...Object.keys(promotion.replaced?.content.users ?? {})]
+      .filter((userId) => getLevel(promotion.replaced, userId) > getLevel(promotion.replaced, promotion.sender))
+      .filter((userId) => stateGraph.getStateEvent(frontier, MEMBER, userId)?.content.membership === "join")
+      .every((userId) => servers.has(getServerName(userId)));
+  };
+  const senderLevel = getLevel(current, revocation.sender);
+  return Object.keys(current?.content.users ?? {}).some((userId) => {
+    /** @param {StateEvent | undefined} event */
+    const reachesSender = (event) => getLevel(event, userId) >= senderLevel;
+    if (userId === revocation.sender || reachesSender(revocation) || !reachesSender(current)) return false;
+    let promotion = current;
+    while (promotion && reachesSender(promotion.replaced)) promotion = promotion.replaced;
+    return promotion !== undefined && !isConfirmed(promotion);
+  });
+}
+
 /** @param {import("./check-run.js").Context} context @param {Room} room @param {Map<number, StateEvent[]>} eventsByKey @param {StateEvent} revocation */
 function checkRevocation({ run, report, finalReplicas, possibleModeration }, room, eventsByKey, revocation) {
   const server = run.servers.findIndex(({ name }) => name === getServerName(revocation.sender));
@@ -121,7 +143,10 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
     const keyEvents = eventsByKey.get(revocation.keyIndex) ?? [];
     if (listLifts(restriction, keyEvents).some((lift) => getValue(lift) >= getValue(current))) continue;
     if (possibleModeration[room.index].revocations.listForStateEvent(revocation).length > 0) continue;
-    if (keyEvents.filter((event) => findRepairedId(event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS) {
+    if (
+      keyEvents.filter((event) => findRepairedId(event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS ||
+      (restriction.demotedUser !== undefined && awaitsConfirmation(replica, revocation, current))
+    ) {
       report.addCount("repairs_delayed");
       continue;
     }

@@ -1,5 +1,5 @@
 // Compares what clients sent with what the exports hold.
-import { findRepairedId } from "./check-repairs.js";
+import { findRepairedId } from "./repair-marker.js";
 import { isSentContent } from "./client-content.js";
 import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";

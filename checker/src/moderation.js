@@ -151,10 +151,25 @@ class RedactionRule {
     const lacksRedaction = (/** @type {StateEvent} */ event) => !this.possible.revocations.isInPast(redaction, event);
     const levelsEvent = this.#getLineage(POWER_LEVELS, "").find(lacksRedaction);
     return (
-      this.#getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" &&
-      hasRedactLevel(room, levelsEvent, sender) &&
-      hasRedactionEventLevel(room, levelsEvent, sender)
+      (this.#getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" ||
+        this.#hasSupersededRepair(redaction, MEMBER)) &&
+      ((hasRedactLevel(room, levelsEvent, sender) && hasRedactionEventLevel(room, levelsEvent, sender)) ||
+        this.#hasSupersededRepair(redaction, POWER_LEVELS))
     );
+  }
+
+  /** @param {RoomEvent} redaction @param {string} type */
+  #hasSupersededRepair(redaction, type) {
+    const { revocations } = this.possible;
+    return revocations.listSupersededRepairs(redaction).some((repair) => {
+      if (repair.type !== type || !this.#getLineage(type, repair.stateKey).includes(repair)) return false;
+      let lift = redaction.room.stateGraph.getStateEvent(redaction.frontierAfter, type, repair.stateKey);
+      for (; lift && !repair.hasAncestor(lift); lift = lift.replaced) {
+        const isCanceled = revocations.listForStateEvent(lift).some((event) => this.#isEffective(event));
+        if (isCanceled && lift.sender !== redaction.sender) return false;
+      }
+      return true;
+    });
   }
 }
 

@@ -2,6 +2,7 @@
 import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS } from "./event-types.js";
 import { addBits, hasBit, uniteBits } from "./persistent-array.js";
+import { findRepairedId } from "./repair-marker.js";
 import { hasEmptyKey } from "./state.js";
 import { includesEvent } from "./state-graph.js";
 
@@ -67,25 +68,62 @@ export class Revocations {
 
   /** The revocations of its sender that are concurrent with `redaction`. @param {RoomEvent} redaction */
   listForRedaction(redaction) {
-    const { room, sender } = redaction;
+    const superseded = this.listSupersededRepairs(redaction);
+    return this.#listRedactionRevocations(redaction).filter(
+      (event) => this.#isConcurrent(redaction, event) && !superseded.includes(event),
+    );
+  }
+
+  /** The superseded repairs that are concurrent with `redaction`. @param {RoomEvent} redaction */
+  listSupersededRepairs(redaction) {
+    const revocations = this.#listRedactionRevocations(redaction);
+    return revocations.filter(
+      (event) =>
+        this.#isConcurrent(redaction, event) && this.#isSuperseded(event, revocations, redaction.frontierAfter),
+    );
+  }
+
+  /** @param {RoomEvent} redaction @param {StateEvent} event */
+  #isConcurrent(redaction, event) {
+    return !includesEvent(redaction.frontierAfter, event) && !this.isInPast(redaction, event);
+  }
+
+  /**
+   * Whether `repair` repeats one of `revocations` that is in a lineage of the state at `frontier`.
+   * @param {StateEvent} repair @param {StateEvent[]} revocations @param {RoomEvent["frontierAfter"]} frontier
+   */
+  #isSuperseded(repair, revocations, frontier) {
+    const repairedId = findRepairedId(repair);
+    const revocation = revocations.find(({ id, sender }) => id === repairedId && sender === repair.sender);
+    return (
+      revocation !== undefined &&
+      this.room.stateGraph.getStateEvent(frontier, repair.type, repair.stateKey)?.hasInLineage(revocation) === true
+    );
+  }
+
+  /** @param {RoomEvent} redaction */
+  #listRedactionRevocations({ room, sender }) {
     return this.#listRevocations(sender, (levels) =>
       [hasRedactLevel, hasRedactionEventLevel].some(
         (hasLevel) => hasLevel(room, levels.replaced, sender) && !hasLevel(room, levels, sender),
       ),
-    ).filter((event) => !includesEvent(redaction.frontierAfter, event) && !this.isInPast(redaction, event));
+    );
   }
 
   /** The revocations of its sender that are concurrent with `stateEvent`. @param {StateEvent} stateEvent */
   listForStateEvent(stateEvent) {
     const { sender } = stateEvent;
-    return this.#listRevocations(
+    const { frontierAfter } = /** @type {RoomEvent} */ (this.room.eventsById.get(stateEvent.id));
+    const revocations = this.#listRevocations(
       sender,
       (levels) => getUserLevel(this.room, levels, sender) < getUserLevel(this.room, levels.replaced, sender),
-    ).filter(
+    );
+    return revocations.filter(
       (event) =>
         event !== stateEvent &&
         !hasBit(event.ancestors, stateEvent.ordinal) &&
-        !hasBit(stateEvent.ancestors, event.ordinal),
+        !hasBit(stateEvent.ancestors, event.ordinal) &&
+        !this.#isSuperseded(event, revocations, frontierAfter),
     );
   }
 

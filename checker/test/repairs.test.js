@@ -59,6 +59,12 @@ test("a revocation needs no repair after its sender's demotion", async () => {
   assert.deepEqual(await checkConflict("ban", (builder) => setLevels(builder, CREATOR, { [ADMINISTRATOR]: 0 })), []);
 });
 
+test("revocation_lost: a creator's promotion needs no confirmation, so it excuses no lost demotion", async () => {
+  const promote = (builder, sender, level) =>
+    builder.addState(sender, "m.room.power_levels", "", { users: { ...LEVELS, "@other:s1": level } });
+  assert.deepEqual(await checkConflict("demotion", (builder) => promote(builder, CREATOR, 100)), ["revocation_lost"]);
+});
+
 test("invalid_repair: a repair undoes a later invite", async () => {
   const addInvite = (builder) => {
     builder.addMember(CREATOR, MEMBER, "leave");

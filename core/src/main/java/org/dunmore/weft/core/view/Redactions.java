@@ -173,10 +173,10 @@ public final class Redactions {
         StateEvent member = revocations.findNewestNonDescendant(redaction, EventTypes.MEMBER, sender);
         PowerLevels levels = room.getStateGraph()
                 .getPowerLevels(revocations.findNewestNonDescendant(redaction, EventTypes.POWER_LEVELS, ""));
-        return member != null
-                && member.getMembership() == Membership.JOIN
-                && levels.permitsRedaction(sender)
-                && levels.permitsRedactionEvent(sender);
+        boolean isJoined = member != null && member.getMembership() == Membership.JOIN;
+        boolean hasLevel = levels.permitsRedaction(sender) && levels.permitsRedactionEvent(sender);
+        return (isJoined || revocations.hasSupersededRepair(redaction, EventTypes.MEMBER, sender))
+                && (hasLevel || revocations.hasSupersededRepair(redaction, EventTypes.POWER_LEVELS, ""));
     }
 
     private static ByteWriter startKey(Room room, EventId targetId) {

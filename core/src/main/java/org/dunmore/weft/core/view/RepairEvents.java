@@ -1,7 +1,9 @@
 package org.dunmore.weft.core.view;
 
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,25 @@ final class RepairEvents {
         return formatId(event.getReplacedEvent()).equals(marker.path(REPLACES).stringValue(null))
                 ? marker.path(REVOCATION).stringValue(null)
                 : null;
+    }
+
+    /** Returns the revocation that {@code event} repairs, if that is in the lineage of {@code newest}, or null. */
+    static @Nullable StateEvent findRevocationInLineage(Room room, StateEvent event, @Nullable StateEvent newest) {
+        String revocationId = findRevocationId(room, event);
+        if (newest == null || revocationId == null) {
+            return null;
+        }
+        try {
+            int position = room.findPosition(EventId.parse(revocationId));
+            StateEvent revocation = newest.skipInLineage(other -> other.getPosition() > position);
+            return revocation != null
+                            && revocation.getPosition() == position
+                            && revocation.getSender().equals(event.getSender())
+                    ? revocation
+                    : null;
+        } catch (MalformedDataException e) {
+            return null;
+        }
     }
 
     private static String formatId(@Nullable StateEvent event) {

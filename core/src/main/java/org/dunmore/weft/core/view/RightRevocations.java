@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * resolution (docs/history.md). A revocation is an accepted state event that bans the user, ends the user's join or invite,
  * or lowers the user's level. For a redaction, only a change of the levels that removes the redact level, or the level for sending it, counts.
  *
+ * <p>A repair does not count against an event whose state before has the repeated revocation in its lineage.
+ *
  * <p>The index is derived from the state graph at the first query, and is not stored.
  */
 public final class RightRevocations {
@@ -69,15 +71,26 @@ public final class RightRevocations {
     /** {@code candidateFilter} is applied before any power levels are read, so it also gets events that revoke nothing. */
     boolean hasConcurrentRevocation(
             StoredEvent event, Predicate<StateEvent> candidateFilter, Predicate<StateEvent> filter) {
-        String sender = event.getSender();
-        boolean isRedaction = !event.isState() && event.getType().equals(EventTypes.REDACTION);
-        return hasConcurrentCandidate(new Key(EventTypes.MEMBER, sender), event, candidateFilter.and(filter))
-                || hasConcurrentCandidate(
-                        POWER_LEVELS_KEY,
-                        event,
-                        levels -> candidateFilter.test(levels)
-                                && isDemotion(new DemotionQuery(levels, sender, isRedaction))
-                                && filter.test(levels));
+        Predicate<StateEvent> isMatch = candidate -> candidateFilter.test(candidate)
+                && revokesSender(candidate, event)
+                && filter.test(candidate)
+                && !isSupersededRepair(candidate, event);
+        return hasConcurrentCandidate(new Key(EventTypes.MEMBER, event.getSender()), event, isMatch)
+                || hasConcurrentCandidate(POWER_LEVELS_KEY, event, isMatch);
+    }
+
+    /**
+     * Returns whether the current lineage of a key has a superseded repair that is concurrent with {@code event}, and no
+     * event that lifted the revocation for {@code event} is canceled.
+     */
+    boolean hasSupersededRepair(StoredEvent event, String type, String stateKey) {
+        return hasConcurrentCandidate(
+                new Key(type, stateKey),
+                event,
+                repair -> isInCurrentLineage(repair)
+                        && revokesSender(repair, event)
+                        && isSupersededRepair(repair, event)
+                        && !hasCanceledLift(repair, event));
     }
 
     /**
@@ -124,6 +137,35 @@ public final class RightRevocations {
                 : current.skipInLineage(other -> ancestry.isInPast(room, event, other.getPosition()));
     }
 
+    /** {@code candidate} is a power levels event, or a member event of the sender of {@code event}. */
+    private boolean revokesSender(StateEvent candidate, StoredEvent event) {
+        boolean isRedaction = !event.isState() && event.getType().equals(EventTypes.REDACTION);
+        return candidate.getType().equals(EventTypes.MEMBER)
+                ? isRemoval(candidate)
+                : isDemotion(new DemotionQuery(candidate, event.getSender(), isRedaction));
+    }
+
+    /** Returns whether {@code candidate} repeats a revocation that {@code event} was already authorized under. */
+    private boolean isSupersededRepair(StateEvent candidate, StoredEvent event) {
+        StateEvent revocation = RepairEvents.findRevocationInLineage(room, candidate, getEventBefore(event, candidate));
+        return revocation != null && revokesSender(revocation, event);
+    }
+
+    private boolean hasCanceledLift(StateEvent repair, StoredEvent event) {
+        return Stream.iterate(
+                        getEventBefore(event, repair),
+                        lift -> lift != null && !room.getStateGraph().includesEvent(repair.getFrontierBefore(), lift),
+                        StateEvent::getReplacedEvent)
+                .anyMatch(lift ->
+                        !lift.getSender().equals(event.getSender()) && isCanceled(room.getEvent(lift.getPosition())));
+    }
+
+    /** Returns the event that has the key of {@code keyEvent} in the state before {@code event}. */
+    private @Nullable StateEvent getEventBefore(StoredEvent event, StateEvent keyEvent) {
+        return room.getStateGraph()
+                .getStateEvent(event.getFrontierBefore(), keyEvent.getType(), keyEvent.getStateKey());
+    }
+
     private boolean isInCurrentLineage(StateEvent event) {
         StateEvent current = room.getCurrentState().get(event.getType(), event.getStateKey());
         return current != null && current.hasInLineage(event);
@@ -158,27 +200,13 @@ public final class RightRevocations {
     /** On one branch the ancestors of {@code event} come first and its descendants last, so the rest is one range. */
     private Stream<StateEvent> streamConcurrentEvents(List<StateEvent> branch, StoredEvent event) {
         List<StateEvent> nonAncestors = branch.subList(
-                countPrefix(branch, other -> room.getStateGraph().includesEvent(event.getFrontierAfter(), other)),
+                BranchIndex.countPrefix(
+                        branch, other -> room.getStateGraph().includesEvent(event.getFrontierAfter(), other)),
                 branch.size());
         Predicate<StateEvent> isConcurrent = other -> !ancestry.isInPast(room, event, other.getPosition());
         return nonAncestors.isEmpty() || !isConcurrent.test(nonAncestors.getFirst())
                 ? Stream.empty()
-                : nonAncestors.subList(0, countPrefix(nonAncestors, isConcurrent)).stream();
-    }
-
-    /** Returns the number of elements that satisfy {@code condition}, which must hold for a prefix of {@code events}. */
-    private static int countPrefix(List<StateEvent> events, Predicate<StateEvent> condition) {
-        int low = 0;
-        int high = events.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (condition.test(events.get(middle))) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+                : nonAncestors.subList(0, BranchIndex.countPrefix(nonAncestors, isConcurrent)).stream();
     }
 
     private void updateIndex() {

@@ -63,6 +63,35 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep();
         }
+        checkHistory();
+    }
+
+    /** Uniform steps rarely let a repair meet the acts of a user who was reinstated, or is revoked, on the third side. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void revocationsHoldAfterAHealInSteps(int seed) {
+        random = new Random(seed);
+        listStateEvents(west).forEach(event -> manualIds.add(event.getId()));
+        servers.forEach(server -> server.wallMillis += random.nextLong(3_600_000));
+        manualIds.add(setLevel(chooseElement(List.of(westAdmin, northAdmin)), moderator, 0));
+        east.pullFrom(chooseElement(servers), room);
+        manualIds.add(setLevel(eastAdmin, moderator, 60));
+        manualIds.add(setLevel(northAdmin, bystander, chooseElement(List.of(10L, 50L))));
+        manualIds.add(setLevel(westAdmin, member, 10));
+        manualIds.add(moderator.setMembership(room, member, "ban"));
+        int banStep = random.nextInt(8);
+        for (int step = 0; step < 5; step++) {
+            if (step == banStep) {
+                manualIds.add(creator.setMembership(room, chooseElement(List.of(eastAdmin, northAdmin)), "ban"));
+            }
+            TestServer server = chooseElement(servers);
+            server.pullFrom(chooseElement(servers), room);
+            server.advanceSeconds(1);
+        }
+        checkHistory();
+    }
+
+    private void checkHistory() {
         settleHonestServers();
         confirmPromotions();
         settleHonestServers();
@@ -78,6 +107,9 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
                 manualEvents.stream()
                         .filter(event -> isRevocation(event, right, target.id()))
                         .forEach(revocation -> checkRevocation(revocation, right, target.id()));
+                manualEvents.stream()
+                        .filter(event -> right != Right.MEMBERSHIP && isGrant(event, right, target.id()))
+                        .forEach(grant -> checkGrant(grant, right, target.id()));
             }
         }
         assertThat(repairs.stream().collect(Collectors.groupingBy(this::findRevocation, Collectors.counting())))
@@ -216,6 +248,36 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         }
     }
 
+    /** A grant does not outlast a concurrent revocation of its sender because a repair copied or restored it. */
+    private void checkGrant(StateEvent grant, Right right, String target) {
+        StateEvent current = getState().get(grant.getType(), grant.getStateKey());
+        long value = getValue(grant, right, target);
+        if (current == null
+                || manualEvents.stream()
+                        .anyMatch(other -> !other.equals(grant)
+                                && !descendsFrom(grant, other)
+                                && isGrant(other, right, target)
+                                && getValue(other, right, target) >= value)) {
+            return;
+        }
+        for (StateEvent repair : repairs) {
+            if (current.hasInLineage(repair)
+                    && descendsFrom(repair, grant)
+                    && !descendsFrom(findRevocation(repair), grant)
+                    && getValue(repair, right, target) == value
+                    && isHonest(Identifiers.getServerName(repair.getSender()))
+                    && getState().getMembership(repair.getSender()) == Membership.JOIN
+                    && hasLevel(repair, target)
+                    && listRevocationsOfSender(grant).stream()
+                            .anyMatch(other -> !descendsFrom(repair, other)
+                                    && listRevocationsOfSender(other).isEmpty())) {
+                assertThat(getValue(current, right, target))
+                        .as("%s of %s after %s repeated the canceled %s", right, target, repair, grant)
+                        .isNotEqualTo(value);
+            }
+        }
+    }
+
     private boolean isOverwrittenByRepair(StateEvent lift, StateEvent current, StateEvent revocation) {
         return current != null
                 && repairs.stream()
@@ -244,8 +306,18 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         return listStateEvents(west).stream()
                 .filter(other -> isConcurrent(event, other))
                 .filter(other -> List.of(Right.NO_BAN, Right.MEMBERSHIP, Right.LEVEL).stream()
-                        .anyMatch(right -> lowersValue(other, right, sender)))
+                        .anyMatch(
+                                right -> lowersValue(other, right, sender) && !isSupersededRepair(other, event, right)))
                 .toList();
+    }
+
+    /** A repair takes nothing from {@code event} that its revocation, in the state before {@code event}, had not taken. */
+    private boolean isSupersededRepair(StateEvent other, StateEvent event, Right right) {
+        StateEvent before = stored.getState(event.getFrontierBefore()).get(other.getType(), other.getStateKey());
+        return repairs.contains(other)
+                && before != null
+                && before.hasInLineage(findRevocation(other))
+                && lowersValue(findRevocation(other), right, event.getSender());
     }
 
     private boolean isRevocation(StateEvent event, Right right, String target) {

@@ -171,6 +171,28 @@ class UnrepairedMergeTest extends ThreeServerRoom {
         assertThat(getMembership(accomplice)).isNotEqualTo(Membership.JOIN);
     }
 
+    @Test
+    @ExpectedToFail("a repair copies all of the current power levels, and only grants to users are withdrawn")
+    void banCancelsAThresholdThatARepairCopied() {
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
+        north.wallMillis += 60_000;
+        northAdmin.setState(
+                room,
+                EventTypes.POWER_LEVELS,
+                "",
+                readContent(west.getRoom(room), getState().get(EventTypes.POWER_LEVELS, ""))
+                        .put("redact", 0)
+                        .toString());
+        creator.setMembership(room, northAdmin, "ban");
+        east.pullFrom(north, room);
+        east.runTasks();
+        settleServers();
+
+        assertThat(getState().getPowerLevels().getRedactLevel()).isEqualTo(50);
+    }
+
     private void makeRoomPrivate() {
         creator.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
         exchangeEvents();
