@@ -120,6 +120,32 @@ class HonestSealFaultTest {
         healNetwork();
     }
 
+    /** Server 1 exports six bundles before it loses their events, and server 0 imports one each minute. */
+    @Test
+    @ExpectedToFail("each bundle counts as a contradiction, and only other servers can explain one")
+    void successiveBundlesOfLostEventsVoidNothing() {
+        // The checker would also fail at a provisional seal, which is lifted and voids nothing.
+        simulation.disableEventChecks();
+        fixture = Fixture.createFixture(simulation, 3);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();
+        fixture.splitNetwork(1);
+        changeRights("mute");
+        List<List<byte[]>> bundles = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+            sendBacklog(1, 5, 100);
+            bundles.add(BundleTransport.exportBundle(fixture, 1, 0, false));
+        }
+        fixture.restartServer(1, server -> server.restoreDisk(snapshot));
+        fixture.getNetwork().healNetwork();
+        for (List<byte[]> bundle : bundles) {
+            simulation.runFor(60_000);
+            BundleTransport.importBundle(fixture, 0, bundle);
+        }
+        simulation.runFor(600_000);
+
+        assertAllShown();
+    }
+
     /** The events that the restored server 1 has lost precede the change, and take about 25 minutes to return. */
     @Test
     @ExpectedToFail("only events of other origins count as progress toward the change")

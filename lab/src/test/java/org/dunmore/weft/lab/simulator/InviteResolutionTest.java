@@ -46,6 +46,25 @@ class InviteResolutionTest {
     }
 
     @Test
+    @ExpectedToFail("only the sender of a withdrawn invite writes it again, and that user has left")
+    void inviteOfADepartedSenderReturnsWhenItsWithdrawalIsCanceled() {
+        fixture.awaitEvent(1, setModeratorLevel(50));
+        fixture.awaitEvent(0, fixture.setMembership(1, 2, "invite"));
+        simulation.runFor(10_000);
+        assertThat(listInviteIds()).hasSize(1);
+        fixture.splitNetwork(0);
+        setModeratorLevel(0);
+        fixture.setMembership(1, 2, "leave");
+        simulation.runFor(10_000);
+        fixture.setMembership(1, 1, "leave");
+
+        healNetwork();
+
+        assertThat(fixture.getMembership(0, 2)).isEqualTo(Membership.INVITE);
+        assertThat(listInviteIds()).as("invites after the merge").containsExactly(getMemberEventId());
+    }
+
+    @Test
     void validKickIsFollowedByNoNewInvite() {
         fixture.awaitEvent(1, setModeratorLevel(50));
         fixture.awaitEvent(1, fixture.setMembership(0, 2, "invite"));

@@ -28,6 +28,7 @@ import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.FileSearch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksDBException;
 
 class EraseCommandTest extends FederationFixture {
@@ -98,6 +99,25 @@ class EraseCommandTest extends FederationFixture {
         TrainingRun.joinRoom(carol, roomId, "north");
         federation.stopServer("north");
         assertThat(runOn("north", "verify")).contains("in 1 rooms");
+    }
+
+    @Test
+    @ExpectedToFail("an erasure by the operator is local, and weft restore does not copy it from the replaced data")
+    void aRestoreKeepsALaterErasureByTheOperator() throws Exception {
+        String target = sendMessage(addSouth(), "patient-orphaned!");
+        awaitEqualRooms();
+        federation.stopServer("south");
+        redactEvent(target);
+        runOn("north", "backup", directory.resolve("backup"));
+        runOn("north", "erase", roomId, target);
+        assertThat(searchExport("north")).as("texts before the restore").isEmpty();
+
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        assertThat(runOn("north", "erase")).as("erase output after the restore").doesNotContain(target);
+        assertThat(searchExport("north")).isEmpty();
     }
 
     @Test

@@ -29,6 +29,7 @@ import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MediaTest extends FederationFixture {
     private static final HttpClient HTTP =
@@ -90,6 +91,31 @@ class MediaTest extends FederationFixture {
 
         assertThat(downloadFile(bob, uris.getLast()).body()).isEqualTo(CONTENT);
         assertThat(downloadFile(bob, uris.getFirst()).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    @ExpectedToFail("an invite shows the avatar's URI, but gives no right to its file")
+    void localInviteeGetsTheAvatarBeforeJoining() throws Exception {
+        assertInviteeGetsAvatar("north");
+    }
+
+    @Test
+    @ExpectedToFail("an invite shows the avatar's URI, but gives no right to its file")
+    void remoteInviteeGetsTheAvatarBeforeJoining() throws Exception {
+        federation.addServer("south");
+        assertInviteeGetsAvatar("south");
+    }
+
+    private void assertInviteeGetsAvatar(String serverName) throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.avatar", Map.of("url", uri));
+        JsonClient carol = federation.registerUser(serverName, "carol");
+        alice.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@carol:" + serverName));
+        waitUntil(() -> carol.get("/sync").at("/rooms/invite").toString().contains(uri));
+
+        assertThat(downloadFile(carol, uri).statusCode())
+                .as("avatar download status")
+                .isEqualTo(200);
     }
 
     @Test

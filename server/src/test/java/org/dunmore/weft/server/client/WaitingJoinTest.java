@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Joins that wait for a room's history, and whose clients may have given up. */
 class WaitingJoinTest {
@@ -103,6 +104,33 @@ class WaitingJoinTest {
         amal.startRequest("PUT", "/rooms/" + roomId + "/send/m.room.message/1", createPaddedBody(30_000))
                 .join()
                 .assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("waiting joins fill the shared capacity and the reserve of their route")
+    void waitingJoinsOfManyUsersBlockNoJoinWithALongReason() {
+        for (int index = 0; index < 14; index++) {
+            startJoinsUntilRefused(server.registerUser("u" + index), Math.clamp((8 << 20) >> index, 2100, 128 << 10));
+        }
+
+        CompletableFuture<Reply> join =
+                bo.startRequest("POST", "/join/" + roomId, "{'reason':'" + "x".repeat(3000) + "'}");
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        join.join().assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("the access token is checked only before the wait")
+    void logoutEndsAnEarlierJoin() {
+        CompletableFuture<Reply> join = bo.startRequest("POST", "/join/" + roomId, "{}");
+        bo.post("/logout", "{}").assertOk();
+
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        assertThat(join).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
+                .isNotEqualTo(Membership.JOIN);
     }
 
     private void startJoinsUntilRefused(User user, int bodyBytes) {

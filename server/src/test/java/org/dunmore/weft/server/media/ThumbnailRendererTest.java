@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThumbnailRendererTest {
     @TempDir
@@ -101,6 +102,23 @@ class ThumbnailRendererTest {
         assertThat(thumbnail.getRGB(36, 3) & 0xFF)
                 .as("the white corner, turned clockwise")
                 .isGreaterThan(200);
+    }
+
+    @Test
+    @ExpectedToFail("JpegHeader accepts only 0xFF between segments, whereas decoders skip any byte")
+    void paddingBetweenJpegSegmentsIsSkipped() throws IOException {
+        byte[] image = encodeImage("jpeg", 80, 40);
+        int secondSegmentOffset = 4 + ByteBuffer.wrap(image).getShort(4);
+        byte[] paddedImage = new ByteWriter()
+                .writeBytes(image, 0, secondSegmentOffset)
+                .writeBytes(new byte[2])
+                .writeBytes(image, secondSegmentOffset, image.length - secondSegmentOffset)
+                .toByteArray();
+        assertThat(ImageIO.read(new ByteArrayInputStream(paddedImage)).getWidth())
+                .isEqualTo(80);
+
+        assertThat(renderImage(paddedImage, ThumbnailSize.SCALE_320).getData().getBounds())
+                .isEqualTo(new Rectangle(80, 40));
     }
 
     @Test
