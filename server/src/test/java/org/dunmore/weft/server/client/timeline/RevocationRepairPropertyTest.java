@@ -71,20 +71,24 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
     @MethodSource("listSeeds")
     void revocationsHoldAfterAHealInSteps(int seed) {
         random = new Random(seed);
+        // Among equal levels the timestamps decide, so a repair can win or lose against each edit.
+        setLevel(creator, eastAdmin, 90);
+        setLevel(creator, northAdmin, 90);
+        exchangeEvents();
         listStateEvents(west).forEach(event -> manualIds.add(event.getId()));
+        manualIds.add(setLevel(northAdmin, moderator, 0));
+        east.pullFrom(north, room);
         servers.forEach(server -> server.wallMillis += random.nextLong(3_600_000));
-        manualIds.add(setLevel(chooseElement(List.of(westAdmin, northAdmin)), moderator, 0));
-        east.pullFrom(chooseElement(servers), room);
         manualIds.add(setLevel(eastAdmin, moderator, 60));
-        manualIds.add(setLevel(northAdmin, bystander, chooseElement(List.of(10L, 50L))));
-        manualIds.add(setLevel(westAdmin, member, 10));
+        manualIds.add(setLevel(westAdmin, bystander, 10));
         manualIds.add(moderator.setMembership(room, member, "ban"));
         int banStep = random.nextInt(8);
         for (int step = 0; step < 5; step++) {
             if (step == banStep) {
-                manualIds.add(creator.setMembership(room, chooseElement(List.of(eastAdmin, northAdmin)), "ban"));
+                manualIds.add(creator.setMembership(room, chooseElement(List.of(eastAdmin, westAdmin)), "ban"));
             }
-            TestServer server = chooseElement(servers);
+            TestServer server = random.nextBoolean() ? north : chooseElement(servers);
+            server.wallMillis += random.nextLong(3_600_000);
             server.pullFrom(chooseElement(servers), room);
             server.advanceSeconds(1);
         }
