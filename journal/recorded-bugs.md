@@ -51,10 +51,7 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 
 ## Gaps of the checker
 
-Both are `todo` tests.
-
-- It permits a wiped server's 503 without a time limit (45800fd): `clients.test.js`, "a wiped server is catching up after an hour".
-- It excuses a repair from `unsent_event`, and does not compare the rest of the repair's content. A repair that also promotes a stranger passes: `repairs.test.js`, "a repair promotes a user".
+It permits a wiped server's 503 without a time limit (45800fd): `clients.test.js`, "a wiped server is catching up after an hour", a `todo` test.
 
 ## Not reproduced
 

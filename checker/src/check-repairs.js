@@ -1,5 +1,7 @@
 // A ban, kick, demotion or seal holds after a heal, and servers repair only what docs/resolution.md allows.
+import { isDeepStrictEqual } from "node:util";
 import { appendToList } from "./collections.js";
+import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";
 import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { formatId, getServerName } from "./identifiers.js";
 import { findIgnoredEvent } from "./moderation.js";
@@ -68,6 +70,33 @@ function listLifts({ revocation, setsValue }, events) {
   );
 }
 
+/**
+ * Whether `repair` changes more than its revocation, a restored grant or a withdrawn one explains.
+ * @param {Room} room @param {Revocations} revocations @param {StateEvent[]} pastEvents @param {Restriction[]} restrictions @param {StateEvent} repair
+ */
+function hasUnexplainedContent(room, revocations, pastEvents, restrictions, repair) {
+  const { type, content, replaced } = repair;
+  if (type === MEMBER) return ![restrictions[0].revocation.content.membership, "leave"].includes(content.membership);
+  if (type !== POWER_LEVELS) return false;
+  // A repair of redacted levels copies only these properties.
+  const thresholds = PROPERTIES_AFTER_REDACTION.get(POWER_LEVELS)?.filter((name) => name !== "users");
+  if (thresholds?.some((name) => !isDeepStrictEqual(content[name], replaced?.content[name]))) return true;
+  const userEvents = pastEvents.filter((event) => findRepairedId(event) === undefined);
+  return Object.keys({ ...replaced?.content.users, ...content.users }).some((userId) => {
+    /** @param {StateEvent | undefined} event */
+    const getLevel = (event) => room.stateGraph.rules?.getUserLevel(event?.content, userId) ?? 0;
+    const level = getLevel(repair);
+    if (level === getLevel(replaced)) return false;
+    const changes = userEvents.filter((event) => getLevel(event) !== getLevel(event.replaced));
+    const isTarget = restrictions.some(({ demotedUser }) => demotedUser === userId);
+    const isRepeated = (isTarget || level > getLevel(replaced)) && changes.some((event) => getLevel(event) === level);
+    const isWithdrawn =
+      level < getLevel(replaced) &&
+      changes.some((event) => getLevel(event.replaced) === level && revocations.listForStateEvent(event).length > 0);
+    return !isRepeated && !isWithdrawn;
+  });
+}
+
 /** Returns why `repair` is not allowed, or undefined. @param {Room} room @param {Revocations} revocations @param {StateEvent[]} keyEvents @param {StateEvent} repair */
 function findRepairViolation(room, revocations, keyEvents, repair) {
   const revocationId = findRepairedId(repair);
@@ -87,7 +116,9 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
       return "undoes an unban, a rejoin or a promotion that follows the revocation";
     }
   }
-  return undefined;
+  return hasUnexplainedContent(room, revocations, pastEvents, restrictions, repair)
+    ? "makes a change that no user has made"
+    : undefined;
 }
 
 /** Whether the final state authorizes the sender to repeat the revocation. @param {import("./replica.js").Replica} replica @param {Restriction} restriction */

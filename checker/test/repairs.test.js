@@ -33,7 +33,8 @@ const CONFLICTS = {
 
 function addRepair(builder, { sender, type, stateKey, content, eventId }, replaced) {
   const marker = { revocation: eventId, replaces: replaced.eventId };
-  builder.addState(sender, type, stateKey, { ...content, "org.dunmore.weft.repair": marker });
+  const levels = content.users && { users: { ...replaced.content.users, ...content.users } };
+  builder.addState(sender, type, stateKey, { ...content, ...levels, "org.dunmore.weft.repair": marker });
 }
 
 /** Returns the names of the failed checks that concern repairs. */
@@ -83,10 +84,18 @@ test("invalid_repair: a repair names another user's revocation", async () => {
   assert.deepEqual(checks, ["invalid_repair"]);
 });
 
-test("invalid_repair: a repair promotes a user", { todo: "a repair's content is not compared" }, async () => {
-  const checks = await checkConflict("demotion", (builder, demotion, levels) => {
-    const users = { ...demotion.content.users, "@stranger:s1": 99 };
-    addRepair(builder, { ...demotion, content: { users } }, levels);
+const UNEXPLAINED_CHANGES = {
+  "promotes a user": ({ users }) => ({ users: { ...users, "@stranger:s1": 99 } }),
+  "demotes another user": ({ users }) => ({ users: { ...users, [MODERATOR]: 0 } }),
+  "demotes its target further": ({ users }) => ({ users: { ...users, [MEMBER]: -2 } }),
+  "changes a threshold": ({ users }) => ({ users, ban: 0 }),
+};
+
+for (const [name, changeContent] of Object.entries(UNEXPLAINED_CHANGES)) {
+  test(`invalid_repair: a repair ${name}`, async () => {
+    const checks = await checkConflict("demotion", (builder, demotion, levels) =>
+      addRepair(builder, { ...demotion, content: changeContent(demotion.content) }, levels),
+    );
+    assert.deepEqual(checks, ["invalid_repair"]);
   });
-  assert.deepEqual(checks, ["invalid_repair"]);
-});
+}
