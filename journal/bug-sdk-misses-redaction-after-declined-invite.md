@@ -8,4 +8,7 @@ Found by the tester of the sync fixes.
 
 **Test.** `ResumedClientTest.windowOfARejoinHasNoEventThatALeaveSectionHad`.
 
-**Cost.** Such a window is shorter.
+**Rerun.** The redacted text is gone. The tester's script still fails, now also as a control, because it expects the message of the absence in the live timeline. That message is behind the
+gap, and both modes pass once the client scrolls back.
+
+**Cost.** Such a window is shorter, also after an accepted invite.

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that cannot store events keeps reading its connections, and ends the waits for its imports. */
 class FullDiskTest {
@@ -85,6 +86,68 @@ class FullDiskTest {
         fixture.getServer(1).getProcess().setStorageAvailable(true);
 
         fixture.awaitConvergence(0, 1);
+    }
+
+    @Test
+    @ExpectedToFail("recovery takes its own refusal of events for a peer that does not deliver")
+    void restoredServerListsNoRoomsWhileItCannotStoreAKnownOne() {
+        Fixture fixture = Fixture.createFixture(2);
+        Simulation simulation = fixture.simulation();
+        SimulatedServer server = fixture.getServer(1);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        RoomId laterRoomId = simulation.createRoom(simulation.selectServers(0, 1));
+        server.kill();
+        server.restoreBackup(backup);
+        server.start();
+        server.getProcess().setStorageAvailable(false);
+
+        simulation.runFor(45_000);
+
+        assertThat(server.isJoined(laterRoomId) || !server.getNode().getRecovery().isReady(null))
+                .as("the room is back, or room lists still wait")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a full server serves joins, but neither stores nor relays them")
+    void serversThatJoinThroughAFullServerConvergeOrAreRefused() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation.startServers();
+        Fixture room = new Fixture(simulation, simulation.createRoom(simulation.selectServers(0)));
+        simulation.getServer(0).getProcess().setStorageAvailable(false);
+        List<CompletableFuture<EventId>> joins = IntStream.of(1, 2)
+                .mapToObj(index -> room.getUser(index).joinRoom(room.roomId(), room.getServer(0)))
+                .toList();
+
+        simulation.runUntil(() -> joins.stream().allMatch(CompletableFuture::isDone), 60_000, () -> "a join waits");
+
+        if (joins.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+            room.awaitConvergence(1, 2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("ServingGuard counts the bytes in flight of a paused stream as a repeated request")
+    void transferResumesAfterEachOfManyStorageOutages() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.disableEventChecks();
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 3_200_000, 150, 0);
+        simulation.startServers();
+        Fixture room = new Fixture(simulation, simulation.createRoom(simulation.selectServers(0, 1)));
+        room.splitNetwork(1);
+        simulation.awaitResult(room.getUser(0).sendMessages(room.roomId(), 30_000, 1000));
+        simulation.getNetwork().healNetwork();
+
+        for (int outageCount = 0; outageCount < 14; outageCount++) {
+            int length = room.getServer(1).findRoom(room.roomId()).getLength();
+            simulation.runUntil(
+                    () -> room.getServer(1).findRoom(room.roomId()).getLength() > length,
+                    30_000,
+                    () -> "no event within 30 s of free space at length " + length);
+            room.getServer(1).getProcess().setStorageAvailable(false);
+            simulation.runFor(2000);
+            room.getServer(1).getProcess().setStorageAvailable(true);
+        }
     }
 
     private static List<Fixture> createRooms(Simulation simulation, int... memberIndexes) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Look-ups that time out in a split must not keep other names from resolving. No test queries DNS. */
 class AddressResolverTest {
@@ -78,6 +79,21 @@ class AddressResolverTest {
             assertThat(System.nanoTime() - deadlineNanos).isNegative();
         }
         assertResolved("local", SECOND_ADDRESS);
+    }
+
+    @Test
+    @ExpectedToFail("all names that have failed share one queue")
+    void failedNameResolvesWhileOtherFailedNamesBlock() {
+        assertThat(resolver.resolveAddress("local:8448")).failsWithin(TIMEOUT);
+        for (int index = 0; index < 96; index++) {
+            assertThat(resolver.resolveAddress("remote" + index + ":8448")).failsWithin(TIMEOUT);
+        }
+        for (int index = 0; index < 96; index++) {
+            startBlockedLookup("remote" + index);
+        }
+        records.put("local", FIRST_ADDRESS);
+
+        assertResolved("local", FIRST_ADDRESS);
     }
 
     private void startBlockedLookup(String host) {

@@ -462,6 +462,54 @@ class AutoSealTest extends TwoServerRoom {
         assertOneHistory();
     }
 
+    @Test
+    @ExpectedToFail("a lift sends each event that its seal covered, also where it was never hidden")
+    void liftRepeatsNoMessageThatWasNeverVoidOnTheReadersServer() {
+        creator.setMembership(room, bob, "ban");
+        measureSecondsUntilSeal("shown", 10, () -> {});
+        sendFromBob("delayed");
+        String token = carol.get("/sync").body().path("next_batch").stringValue();
+        settleOffer();
+        west.advanceSeconds(31);
+        assertThat(alice.readTexts(room)).contains("delayed");
+
+        east.pullFrom(west, room);
+        east.advanceSeconds(2);
+
+        assertThat(carol.get("/sync?since=" + token).body().toString()).doesNotContain("delayed");
+    }
+
+    /** A client ignores a known event ID, so only a limited timeline undoes a redaction that it has applied. */
+    @Test
+    @ExpectedToFail("a lift sends the event again under an ID that the client has redacted")
+    void liftResetsTheTimelineOfAClientThatReceivedARedaction() {
+        creator.setMembership(room, bob, "ban");
+        measureSecondsUntilSeal("shown", 10, () -> {});
+        sendFromBob("delayed");
+        String token = carol.get("/sync").body().path("next_batch").stringValue();
+        east.pullFrom(west, room);
+        east.advanceSeconds(2);
+        JsonNode sealResponse = carol.get("/sync?since=" + token).body();
+        boolean wasRedacted = sealResponse.toString().contains(EventTypes.REDACTION);
+        settleOffer();
+        west.advanceSeconds(31);
+        east.pullFrom(west, room);
+        east.advanceSeconds(2);
+
+        JsonNode timeline = carol.get(
+                        "/sync?since=" + sealResponse.path("next_batch").stringValue())
+                .body()
+                .path("rooms")
+                .path("join")
+                .path(room.toString())
+                .path("timeline");
+
+        assertThat(carol.readTexts(room)).contains("delayed");
+        assertThat(!wasRedacted || timeline.path("limited").booleanValue(false))
+                .as("no synthetic redaction, or a limited timeline after the lift")
+                .isTrue();
+    }
+
     private List<TestServer> joinServers(int count) {
         List<TestServer> servers = new ArrayList<>();
         for (int index = 0; index < count; index++) {
