@@ -103,7 +103,8 @@ class FullDiskTest {
 
         simulation.runFor(45_000);
 
-        assertThat(server.isJoined(laterRoomId) || !server.getNode().getRecovery().isReady(null))
+        assertThat(server.isJoined(laterRoomId)
+                        || !server.getNode().getRecovery().isReady(null))
                 .as("the room is back, or room lists still wait")
                 .isTrue();
     }
