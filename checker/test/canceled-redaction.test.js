@@ -71,6 +71,25 @@ for (const [name, expectedCount, addRevocation, addLaterEvents] of [
   });
 }
 
+test("a repair cancels a reinstated moderator's concurrent redaction only if its marker is invalid", async () => {
+  for (const isMarkerValid of [true, false]) {
+    const builder = new RoomBuilder(3);
+    builder.addSetup(CREATOR, LEVELS, [MEMBER, ATTACKER, ADMINISTRATOR]);
+    const target = builder.addMessage(MEMBER, "text");
+    const ban = builder.addMember(CREATOR, ATTACKER, "ban");
+    const marker = { revocation: ban.eventId, replaces: (isMarkerValid ? ban : target).eventId };
+    builder.addState(CREATOR, "m.room.member", ATTACKER, { membership: "ban", "org.dunmore.weft.repair": marker });
+    builder.addMember(ADMINISTRATOR, ATTACKER, "leave", { cites: [ban] });
+    builder.addMember(ATTACKER, ATTACKER, "join");
+    builder.addEvent(ATTACKER, "m.room.redaction", { redacts: target.eventId });
+    const record = createEmptyRecord(builder);
+    record.exports["0-0"] = builder.createExport();
+    const report = await withRunDirectory(record, checkRun);
+    assert.equal(report.violation_counts.verdict, undefined);
+    assert.equal(report.counts.redacted_events ?? 0, isMarkerValid ? 1 : 0);
+  }
+});
+
 test("erasure_cause: an origin confirms a redaction although it holds a concurrent demotion", async () => {
   for (const holdsDemotion of [false, true]) {
     const report = await checkHistory(demoteModerator, (builder, { target, revocation, redaction }) =>

@@ -66,6 +66,28 @@ test("revocation_lost: a creator's promotion needs no confirmation, so it excuse
   assert.deepEqual(await checkConflict("demotion", (builder) => promote(builder, CREATOR, 100)), ["revocation_lost"]);
 });
 
+test("revocation_lost: a lost demotion waits only until the creator's server has confirmed a promotion", async () => {
+  const [sender, promoter] = ["@sender:s1", "@promoter:s2"];
+  const levels = { [sender]: 60, [promoter]: 100, [MODERATOR]: 50 };
+  for (const isConfirmed of [false, true]) {
+    const builder = new RoomBuilder(3);
+    const setup = builder.addSetup(CREATOR, levels, [sender, promoter, MODERATOR]);
+    const addLevels = (userId, users, fields) =>
+      builder.addState(userId, "m.room.power_levels", "", { users: { ...levels, ...users } }, fields);
+    const demotion = addLevels(sender, { [MODERATOR]: 0 });
+    const promotion = addLevels(promoter, { [MEMBER]: 60 }, { cites: [setup.at(-1)] });
+    const levelsOfPromoter = addLevels(promoter, { [MEMBER]: 60, "@other:s1": 1 }, { cites: [promotion] });
+    builder.addMerge(1, [demotion, levelsOfPromoter]);
+    if (isConfirmed) builder.addState(CREATOR, "m.room.topic", "", { topic: "confirmed" }, { cites: [promotion] });
+    const record = createEmptyRecord(builder);
+    record.exports["0-1"] = builder.createExport();
+    const report = await withRunDirectory(record, checkRun);
+    assert.equal(report.violation_counts.verdict, undefined);
+    assert.equal(report.counts.repairs_delayed, isConfirmed ? undefined : 1);
+    assert.equal(report.violation_counts.revocation_lost, isConfirmed ? 1 : undefined);
+  }
+});
+
 test("invalid_repair: a repair undoes a later invite", async () => {
   const addInvite = (builder) => {
     builder.addMember(CREATOR, MEMBER, "leave");

@@ -143,8 +143,8 @@ final class ReadRightsChecker {
     private static boolean hasFullRight(StreamKey key, Message.Subscribe subscribe) {
         Room room = key.source.getRoom(subscribe.roomId());
         RoomState state = room.getCurrentState();
-        Set<String> admittingServers =
-                new RemovalRule(key.source, room, key.subscriber.getName()).findAdmittingServers(state);
+        RemovalRule rule = new RemovalRule(key.source, room, key.subscriber.getName());
+        Set<String> admittingServers = rule.findAdmittingServers(state);
         Membership membership = state.getMembership(subscribe.joiningUser());
         return admittingServers.contains(key.subscriber.getName())
                 || (admittingServers.contains(key.source.getName())
@@ -154,7 +154,7 @@ final class ReadRightsChecker {
                                 .path("m.federate")
                                 .booleanValue(true)
                         && membership != Membership.BAN
-                        && (membership == Membership.INVITE
+                        && (rule.hasCountingInvite(state, subscribe.joiningUser())
                                 || state.getJoinRule().equals("public")));
     }
 }

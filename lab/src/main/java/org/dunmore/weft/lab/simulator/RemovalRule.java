@@ -94,6 +94,36 @@ final class RemovalRule {
         });
     }
 
+    /** Returns whether the invite of {@code userId} in {@code state} counts as a right to read. */
+    boolean hasCountingInvite(RoomState state, String userId) {
+        StateEvent invite = state.get(EventTypes.MEMBER, userId);
+        return invite != null && invite.getMembership() == Membership.INVITE && !isForkedInvite(state, invite);
+    }
+
+    private boolean isForkedInvite(RoomState state, StateEvent invite) {
+        String sender = invite.getSender();
+        if (state.getMembership(sender) == Membership.JOIN) {
+            return false;
+        }
+        BitSet past = computeCausalPast(IntStream.of(invite.getPosition()));
+        boolean ignoresLeave = IntStream.range(0, invite.getPosition())
+                .filter(position -> !past.get(position))
+                .mapToObj(room::getEvent)
+                .anyMatch(event -> event.getFrontierAfter() != event.getFrontierBefore()
+                        && event.getBody().type().equals(EventTypes.MEMBER)
+                        && event.getBody().sender().equals(sender)
+                        && sender.equals(event.getBody().stateKey())
+                        && room.getState(event.getFrontierAfter()).getMembership(sender) == Membership.LEAVE);
+        return ignoresLeave
+                || Stream.iterate(
+                                getStateBefore(invite).get(EventTypes.MEMBER, sender),
+                                Objects::nonNull,
+                                this::findReplacedEvent)
+                        .filter(event -> event.getMembership() != Membership.JOIN)
+                        .limit(1)
+                        .anyMatch(event -> event.getMembership() == Membership.INVITE && isForkedInvite(state, event));
+    }
+
     static String getServerName(String userId) {
         return userId.substring(userId.indexOf(':') + 1);
     }

@@ -202,7 +202,7 @@ class DepartedServerTest {
 
     @Test
     void lateDeclineOnTheEmptyStateGivesTheLastServerNoLaterHistory() {
-        Fixture fixture = Fixture.createFixture(createCheckedSimulation(4), 1);
+        Fixture fixture = Fixture.createFixture(Fixture.createCheckedSimulation(4), 1);
         fixture.setJoinRule("invite");
         fixture.setMembership(0, 1, "invite");
         fixture.setMembership(0, 3, "invite");
@@ -226,7 +226,7 @@ class DepartedServerTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void backdatedSecondLeaveMakesNoLastServer(boolean repeatsJoin) {
-        Fixture fixture = Fixture.createFixture(createCheckedSimulation(2), 2);
+        Fixture fixture = Fixture.createFixture(Fixture.createCheckedSimulation(2), 2);
         fixture.setJoinRule("invite");
         fixture.awaitConvergence(0, 1);
         fixture.simulation().runFor(5000);
@@ -344,7 +344,7 @@ class DepartedServerTest {
 
     @Test
     void unfederatedRoomIsServedToNoOtherServer() {
-        Simulation simulation = createCheckedSimulation(2);
+        Simulation simulation = Fixture.createCheckedSimulation(2);
         simulation.startServers();
         SimulatedUser creator = simulation.getUser(0);
         RoomRegistry rooms = creator.server().getNode().getRooms();
@@ -388,13 +388,6 @@ class DepartedServerTest {
         joins.forEach(join -> assertFails(fixture, join, roomExists ? Reason.FORBIDDEN : Reason.NOT_FOUND));
         assertThat(greetings).isEmpty();
         assertThat(fixture.awaitEvent(1, fixture.sendMessage(0))).isLessThan(1000);
-    }
-
-    /** Returns a simulation in which {@link ReadRightsChecker} checks every pack. */
-    private static Simulation createCheckedSimulation(int serverCount) {
-        Simulation simulation = new Simulation(1, serverCount);
-        simulation.addFrameListener(new PeerChecker(simulation));
-        return simulation;
     }
 
     private static CompletableFuture<EventId> startJoin(Fixture fixture, int index, int sourceIndex) {

@@ -29,6 +29,13 @@ record Fixture(Simulation simulation, RoomId roomId) {
         return fixture;
     }
 
+    /** Returns a simulation in which {@link ReadRightsChecker} checks every pack. */
+    static Simulation createCheckedSimulation(int serverCount) {
+        Simulation simulation = new Simulation(1, serverCount);
+        simulation.addFrameListener(new PeerChecker(simulation));
+        return simulation;
+    }
+
     /** Passes each message that {@code server} sends through {@code rewriter}, from its next start. */
     static void rewriteMessages(SimulatedServer server, UnaryOperator<Message> rewriter) {
         server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only user of server 1 leaves a private room, and a user of server 2 is invited from server 1. */
 class ForkedInviteTest {
-    private final Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
-    private final Simulation simulation = fixture.simulation();
+    private final Simulation simulation = Fixture.createCheckedSimulation(3);
+    private final Fixture fixture = Fixture.createFixture(simulation, 2);
     private final RoomId roomId = fixture.roomId();
     private final SimulatedUser creator = simulation.getUser(0);
     private final SimulatedUser former = simulation.getUser(1);

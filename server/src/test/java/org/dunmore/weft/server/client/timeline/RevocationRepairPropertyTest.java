@@ -37,6 +37,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
     private final Map<TestServer, List<MemoryStore>> backups = new HashMap<>();
     private Random random;
     private boolean hasHostileServer;
+    private boolean arePromotionsConfirmed;
     private Room stored;
     private List<StateEvent> manualEvents;
     private List<StateEvent> repairs;
@@ -97,9 +98,13 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
 
     private void checkHistory() {
         settleHonestServers();
+        checkState();
         confirmPromotions();
         settleHonestServers();
+        checkState();
+    }
 
+    private void checkState() {
         stored = west.getRoom(room);
         Map<Boolean, List<StateEvent>> events = listStateEvents(west).stream()
                 .collect(Collectors.partitioningBy(event -> manualIds.contains(event.getId())));
@@ -176,6 +181,17 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
                 exchangeEvents();
             }
         }
+        arePromotionsConfirmed = true;
+    }
+
+    /** Whether a repair of {@code demotion} would copy a promotion to its sender's level that can still be canceled. */
+    private boolean awaitsConfirmation(StateEvent demotion, StateEvent current) {
+        return !arePromotionsConfirmed
+                && users.stream()
+                        .map(TestUser::id)
+                        .anyMatch(user -> !user.equals(demotion.getSender())
+                                && getValue(demotion, Right.LEVEL, user) < getLevel(demotion)
+                                && getValue(current, Right.LEVEL, user) >= getLevel(demotion));
     }
 
     /** All honest servers repair at once, so their repairs conflict. */
@@ -228,6 +244,9 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         }
         StateEvent current = getState().get(revocation.getType(), revocation.getStateKey());
         long value = getValue(current, right, target);
+        if (right == Right.LEVEL && awaitsConfirmation(revocation, current)) {
+            return;
+        }
         List<StateEvent> lifts = listLifts(revocation, right, target);
         if (listRevocationsOfSender(revocation).isEmpty() && hasLevel(revocation, target)) {
             long maxValue = lifts.stream()
