@@ -8,5 +8,5 @@ Found by the heal tester. In a split that also cut the resolver from its upstrea
 
 **Test.** `AddressResolverTest`.
 
-**Cost.** Up to 72 threads while look-ups block. A dial may go to a former address, where TLS refuses another server. The addresses are not stored, so after a restart
-a name must resolve once, and over 64 blocked new names delay it for one round of timeouts.
+**Cost.** A thread for each look-up that blocks, since [a later fix](bug-failed-name-waits-behind-remote-names.md). A dial may go to a former address, where TLS refuses another server. The addresses are not stored, so after a restart
+a name must resolve once.

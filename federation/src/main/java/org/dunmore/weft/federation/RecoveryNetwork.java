@@ -51,6 +51,11 @@ record RecoveryNetwork(Scheduler scheduler, PeerManager peers, Replicator replic
     }
 
     @Override
+    public boolean isStorageAvailable() {
+        return peers.isStorageAvailable();
+    }
+
+    @Override
     public boolean isReceivingLargeGap() {
         return scheduler.getNow() - replicator.getLastBulkMillis() < MAX_BULK_PAUSE_MILLIS;
     }

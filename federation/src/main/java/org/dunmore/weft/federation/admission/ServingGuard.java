@@ -5,7 +5,8 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 /**
  * Limits what one peer can make this server send twice in one room. An honest peer needs each event about once, so each
  * subscription waits for the bytes that its heads show to have been sent in vain, at a rate that halves with each
- * repetition. What a broken connection may have destroyed in flight is counted apart, and its delay is short.
+ * repetition. What may have been in flight when a stream was cut, by a broken connection or by its subscriber, is counted apart,
+ * and its delay is short.
  */
 public final class ServingGuard {
     /** The rate for all servers of a site together, in bytes a millisecond: 10 MB/s at first and 10 kB/s at least. */
@@ -15,7 +16,7 @@ public final class ServingGuard {
     /** After this time without a repetition, what was sent is forgotten. */
     private static final long MEMORY_MILLIS = 600_000;
 
-    /** A cut destroys up to this much, and in slow start twice what the connection had delivered. */
+    /** A cut destroys up to this much, and in slow start twice what the stream had delivered. */
     private static final long IN_FLIGHT_BYTES = 256 << 10;
 
     /** The longest time from one transfer's start to the next, after a cut. It leaves half of P4's 60 s to the transfer. */
@@ -34,11 +35,10 @@ public final class ServingGuard {
     /** The bytes sent since the last subscription. */
     private long streamByteCount;
 
-    private long connectionId;
     private long startMillis = Scheduler.DISTANT_PAST;
     private int maxHeldCount;
 
-    /** How many connections have lately lost more than they delivered, and the loss of the last. */
+    /** How many streams have lately lost more than they delivered, and the loss of the last. */
     private int cutCount;
 
     private long cutByteCount;
@@ -70,13 +70,14 @@ public final class ServingGuard {
      * repetition is free, because the peer may have lost its disk.
      *
      * @param serverCount how many servers share the link to the peer
+     * @param followsCut whether the last stream has ended, by an unsubscription or with its connection
      */
-    public long recordSubscription(int heldCount, int serverCount, long newConnectionId, long now) {
+    public long recordSubscription(int heldCount, int serverCount, boolean followsCut, long now) {
         expireMemory(now);
         long wastedCount = Math.min(sentEventCount, expectedHeldCount - heldCount);
         expectedHeldCount = heldCount;
         cutByteCount = 0;
-        if (wastedCount > 0 && newConnectionId != connectionId && heldCount >= maxHeldCount) {
+        if (wastedCount > 0 && followsCut && heldCount >= maxHeldCount) {
             wastedCount = chargeCut(wastedCount, heldCount - maxHeldCount, serverCount, now);
         }
         if (wastedCount > 0) {
@@ -90,14 +91,13 @@ public final class ServingGuard {
                 memoryEndMillis = resumeMillis + MEMORY_MILLIS;
             }
         }
-        connectionId = newConnectionId;
         maxHeldCount = Math.max(maxHeldCount, heldCount);
         streamByteCount = 0;
         startMillis = Math.max(resumeMillis, now);
         return resumeMillis;
     }
 
-    /** Charges what was in flight at the end of a connection, and returns the rest of {@code wastedCount}. */
+    /** Charges what was in flight at the end of a stream, and returns the rest of {@code wastedCount}. */
     private long chargeCut(long wastedCount, long storedCount, int serverCount, long now) {
         long storedBytes = Math.min(streamByteCount, storedCount * sentByteCount / sentEventCount);
         long lostBytes = Math.min(streamByteCount, wastedCount * sentByteCount / sentEventCount);

@@ -158,6 +158,10 @@ public final class JoinFetcher {
         private boolean forbiddenByNamedServer;
         private boolean anyTransferBroke;
         private boolean hasPrefetched;
+
+        /** A source that has referred the join to itself, as one with a full disk does. */
+        private @Nullable Peer fullSource;
+
         private int attemptNumber;
 
         Join(RoomId roomId, String userId, List<String> candidateServers, int maxEventCount) {
@@ -253,7 +257,12 @@ public final class JoinFetcher {
                     .map(refusal -> "the operator of " + refusal.peer().getName() + " has erased event "
                             + refusal.eventId() + " of room " + roomId
                             + "; this server's operator must pass its code to \"weft erase --accept\"")
-                    .orElse("no server of room " + roomId + " is reachable");
+                    .orElse(
+                            fullSource == null
+                                    ? "no server of room " + roomId + " is reachable"
+                                    : fullSource.getName()
+                                            + " has no disk space for a join, and no other server of room " + roomId
+                                            + " is reachable");
         }
 
         private boolean mayRetry() {
@@ -338,7 +347,9 @@ public final class JoinFetcher {
                     }
                     forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
                     if (status == Status.UNKNOWN_ROOM) {
-                        addReferrals(link.getState().getReferrals());
+                        List<String> referrals = link.getState().getReferrals();
+                        fullSource = referrals.contains(peer.getName()) ? peer : fullSource;
+                        addReferrals(referrals);
                     }
                     handleStatus(peer, status);
                 });

@@ -104,6 +104,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private int bufferedBytes;
     private int uncreditedBytes;
     private int withheldBytes;
+    private boolean rampsCredit;
     private int queuedEventCount;
     private boolean lastPackUseful = true;
     private boolean deliveredEvents;
@@ -161,6 +162,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     int withholdCredit() {
         withheldBytes = getWindowBytes() - MIN_CREDIT_BYTES;
         return MIN_CREDIT_BYTES;
+    }
+
+    /** Returns the credit for about one pack. The window then grows by the size of each pack with new events. */
+    int rampCredit() {
+        rampsCredit = true;
+        return withholdCredit();
     }
 
     void receiveChunk(PackChunk chunk) {
@@ -235,12 +242,13 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return lastPackUseful;
     }
 
-    void recordPack(boolean useful) {
+    void recordPack(boolean useful, int byteCount) {
         lastPackUseful = useful;
         deliveredEvents |= useful;
         if (useful && withheldBytes > 0) {
-            connection.sendMessage(new Credit(local.room().getId(), id, withheldBytes));
-            withheldBytes = 0;
+            int creditBytes = rampsCredit ? Math.min(byteCount, withheldBytes) : withheldBytes;
+            connection.sendMessage(new Credit(local.room().getId(), id, creditBytes));
+            withheldBytes -= creditBytes;
         }
     }
 

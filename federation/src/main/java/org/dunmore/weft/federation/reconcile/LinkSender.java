@@ -69,6 +69,7 @@ final class LinkSender {
 
     /** Replaces the stream with one that answers {@code subscribe}, and returns the cost. */
     long openOutbound(Connection source, Subscribe subscribe) {
+        boolean followsCut = outbound == null;
         closeOutbound();
         Room room = local.room();
         PeerHoldings holdings = new PeerHoldings(room, subscribe.heads());
@@ -79,7 +80,7 @@ final class LinkSender {
             long startMillis = servingGuard.recordSubscription(
                     room.getLength() - holdings.getEvents().countMissing(),
                     source.getPeer().isShared() ? sites.getOwnSiteSize() : 1,
-                    source.getId(),
+                    followsCut,
                     local.getNow());
             if (startMillis > local.getNow()) {
                 source.sendMessage(

@@ -1,10 +1,17 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /** This server's copy of a room: its log, who may read it, and how much of it may be sent. */
-record LocalRoom(NodeContext context, Room room, ReadRights rights, SendLimit sendLimit, PackStore packs) {
+record LocalRoom(
+        NodeContext context,
+        Room room,
+        ReadRights rights,
+        SendLimit sendLimit,
+        PackStore packs,
+        BooleanSupplier storageAvailable) {
     boolean isMember(String serverName) {
         return rights.isJoined(serverName);
     }

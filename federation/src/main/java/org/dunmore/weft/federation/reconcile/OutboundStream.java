@@ -69,6 +69,9 @@ final class OutboundStream implements Connection.StreamWorker {
     private int rightsVersion = -1;
     private boolean mayRead;
 
+    /** Whether the requested join is permitted, but this server could not store it and pass it on. */
+    private boolean joinDeferred;
+
     private long creditBytes;
     private int cursor;
     private int targetCount;
@@ -200,20 +203,29 @@ final class OutboundStream implements Connection.StreamWorker {
         if (pendingPack == null && !compacting && cursor >= getLimit() && isStatusDue()) {
             caughtUp = true;
             closed = !request.follow();
+            deferJoinWithoutStorage();
             connection.sendMessage(
                     canServe() ? new StreamStatus(request.streamId(), Status.CAUGHT_UP) : createRefusal());
         }
         return cost;
     }
 
-    /** A server that has left cannot decide a join, so it names the servers that could when it left. */
+    /** A joiner that knows no other member would stay alone, and a server without storage does not learn of a ban. */
+    private void deferJoinWithoutStorage() {
+        joinDeferred |= mayRead
+                && !request.joiningUser().isEmpty()
+                && !local.storageAvailable().getAsBoolean();
+        mayRead &= !joinDeferred;
+    }
+
+    /** A server that has left or has no storage cannot decide a join, so it names the admitting servers of its copy. */
     private StreamStatus createRefusal() {
-        if (request.joiningUser().isEmpty() || local.isAdmitting()) {
+        if (request.joiningUser().isEmpty() || (local.isAdmitting() && !joinDeferred)) {
             return new StreamStatus(request.streamId(), Status.FORBIDDEN);
         }
         List<String> referrals = new ArrayList<>();
         String serverName = connection.getPeer().getName();
-        if (local.isMember(serverName) || local.rights().mayJoin(serverName, request.joiningUser())) {
+        if (joinDeferred || local.isMember(serverName) || local.rights().mayJoin(serverName, request.joiningUser())) {
             referrals.addAll(local.rights().getAdmittingServers());
             // A retry gets other names, in case all of these are down.
             Collections.rotate(referrals, local.context().scheduler().drawRandom(referrals.size() + 1));
@@ -253,6 +265,7 @@ final class OutboundStream implements Connection.StreamWorker {
         mayRead = (rights.getAdmittingServers().contains(serverName)
                         && (request.joiningUser().isEmpty() || local.isAdmitting()))
                 || local.admitsJoin(serverName, request.joiningUser());
+        deferJoinWithoutStorage();
         noticePosition = removalNotice.getPosition();
         int[] formerPositions = removalPositions;
         removalPositions = mayRead || !request.joiningUser().isEmpty()

@@ -79,7 +79,7 @@ public final class RoomReplica {
 
         packs = new PackStore(
                 context, room, shared.packCache, () -> peers.isStorageAvailable() ? sendLimit.getSendableLength() : 0);
-        local = new LocalRoom(context, room, rights, sendLimit, packs);
+        local = new LocalRoom(context, room, rights, sendLimit, packs, peers::isStorageAvailable);
         timer = new UpdateTimer(scheduler, this::updateLinks);
         importer = new RoomImporter(local, refreshBudget, () -> owner.mayAuthor(room));
         inboundStreams = new InboundStreams(local, timer, importer, fetchScheduler, peers.getSites(), shared);

@@ -76,6 +76,9 @@ public final class Subscription implements InboundStream.Listener {
     /** Whether the tree's stream stays closed, because another source is ahead of it in the present gap. */
     private boolean overtaken;
 
+    /** Whether a storage outage has ended the last stream in mid-transfer. The next outage then wastes less than a window. */
+    private boolean interrupted;
+
     private boolean needsHeads;
     private boolean awaitsHeads;
     private Set<ServerKey> suspectedForkOrigins = Set.of();
@@ -185,6 +188,7 @@ public final class Subscription implements InboundStream.Listener {
 
     /** Closes the stream, without a verdict on the peer, because this server cannot store events. */
     void pauseStream() {
+        interrupted |= inbound != null && (inbound.expectsMore() || inbound.hasQueuedItems());
         cancelInbound();
         source.pauseFetch();
         endJoinFetch(null);
@@ -315,7 +319,7 @@ public final class Subscription implements InboundStream.Listener {
         unproductiveCount = newCount > 0 ? 0 : unproductiveCount;
 
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
-        stream.recordPack(useful);
+        stream.recordPack(useful, byteCount);
         if (useful && gapPack) {
             listener.handleGapPack(peer, byteCount / eventCount, now);
         }
@@ -474,9 +478,12 @@ public final class Subscription implements InboundStream.Listener {
         List<Head> heads = HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins);
         inbound.judge.setHeadsComplete(suspectedForkOrigins.isEmpty() && heads.size() < Head.MAX_COUNT);
         // On a fast path a whole window arrives before the first pack shows that the trial has lost.
-        int creditBytes = source.isOnTrial() && FetchScheduler.hasShortPath(peer)
-                ? inbound.withholdCredit()
-                : inbound.getWindowBytes();
+        int creditBytes = interrupted
+                ? inbound.rampCredit()
+                : source.isOnTrial() && FetchScheduler.hasShortPath(peer)
+                        ? inbound.withholdCredit()
+                        : inbound.getWindowBytes();
+        interrupted = false;
         current.sendMessage(
                 new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, creditBytes));
         current.chargeOverhead(HeadsBuilder.estimateCost(local.room(), heads), "subscriptions");

@@ -167,6 +167,11 @@ final class PeerComparison {
         listRequired |= !isListing() && differences.isEmpty();
     }
 
+    /** Gives the peer its whole timeout again, after this server could not take its events. */
+    void restartTimeout() {
+        deadline.restartTimeout();
+    }
+
     void restartIfStalled() {
         listRequired |= !isListing() && !differences.isEmpty() && isStalled();
     }

@@ -24,6 +24,10 @@ final class ProgressDeadline {
         return scheduler.getNow() >= deadlineMillis;
     }
 
+    void restartTimeout() {
+        addMillis(TIMEOUT_MILLIS);
+    }
+
     void addMillis(long millis) {
         long now = scheduler.getNow();
         deadlineMillis = Math.min(Math.max(deadlineMillis, now) + millis, now + TIMEOUT_MILLIS);

@@ -84,6 +84,8 @@ public final class RoomRecovery implements RecoveryGate {
 
         boolean isDialingUnknownSeed();
 
+        boolean isStorageAvailable();
+
         boolean isReceivingLargeGap();
     }
 
@@ -119,6 +121,9 @@ public final class RoomRecovery implements RecoveryGate {
 
     /** Whether the wait after the start has ended. From then on a held room waits only for events of this server. */
     private boolean serving;
+
+    /** Whether clients wait, without a timeout, because this server cannot store events that it has provably lost. */
+    private boolean awaitsStorage;
 
     private long lastContactMillis;
 
@@ -166,6 +171,10 @@ public final class RoomRecovery implements RecoveryGate {
 
     @Override
     public boolean isReady(@Nullable RoomId roomId) {
+        if (awaitsStorage
+                && (roomId == null || (completeness.isIncomplete(roomId) && !authoredEvents.containsRoom(roomId)))) {
+            return false;
+        }
         if (!waiting || roomId == null) {
             return !waiting;
         }
@@ -406,8 +415,11 @@ public final class RoomRecovery implements RecoveryGate {
     private void updateRecovery() {
         long now = scheduler.getNow();
         remainingWaitMillis += WAIT_MILLIS_PER_RESTORED_ROOM * completeness.removeArrivedEvents()
-                - (waiting ? now - lastUpdateMillis : 0);
+                - (waiting && !awaitsStorage ? now - lastUpdateMillis : 0);
         lastUpdateMillis = now;
+        if (awaitsStorage && network.isStorageAvailable()) {
+            comparisons.values().forEach(PeerComparison::restartTimeout);
+        }
         List.copyOf(comparisons.values()).forEach(comparison -> comparison.advanceComparison(now));
         // Once clients have been answered, only an unrepaired loss makes them wait again.
         waiting = (waiting || recovering)
@@ -415,6 +427,8 @@ public final class RoomRecovery implements RecoveryGate {
                 && (awaitsContact(now)
                         || awaitsFarPeer(now)
                         || comparisons.values().stream().anyMatch(PeerComparison::isAwaited));
+        awaitsStorage =
+                (waiting || awaitsStorage) && !network.isStorageAvailable() && completeness.getIncompleteCount() > 0;
         serving |= !waiting;
         if (uncomparedPeers.isActive()) {
             recordComparedPeers();

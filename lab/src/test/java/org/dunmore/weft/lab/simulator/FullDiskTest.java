@@ -10,7 +10,8 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A server that cannot store events keeps reading its connections, and ends the waits for its imports. */
 class FullDiskTest {
@@ -89,7 +90,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail("recovery takes its own refusal of events for a peer that does not deliver")
     void restoredServerListsNoRoomsWhileItCannotStoreAKnownOne() {
         Fixture fixture = Fixture.createFixture(2);
         Simulation simulation = fixture.simulation();
@@ -101,16 +101,19 @@ class FullDiskTest {
         server.start();
         server.getProcess().setStorageAvailable(false);
 
-        simulation.runFor(45_000);
+        for (int step = 0; step < 20; step++) {
+            simulation.runFor(15_000);
+            assertThat(server.getNode().getRecovery().isReady(null)).isFalse();
+            assertThat(server.getNode().getRecovery().isReady(laterRoomId)).isFalse();
+            assertThat(server.getNode().getRecovery().isReady(fixture.roomId())).isTrue();
+        }
 
-        assertThat(server.isJoined(laterRoomId)
-                        || !server.getNode().getRecovery().isReady(null))
-                .as("the room is back, or room lists still wait")
-                .isTrue();
+        server.getProcess().setStorageAvailable(true);
+        simulation.runUntil(() -> server.getNode().getRecovery().isReady(null), 10_000, () -> "room lists still wait");
+        assertThat(server.isJoined(laterRoomId)).isTrue();
     }
 
     @Test
-    @ExpectedToFail("a full server serves joins, but neither stores nor relays them")
     void serversThatJoinThroughAFullServerConvergeOrAreRefused() {
         Simulation simulation = new Simulation(1, 3);
         simulation.startServers();
@@ -122,24 +125,47 @@ class FullDiskTest {
 
         simulation.runUntil(() -> joins.stream().allMatch(CompletableFuture::isDone), 60_000, () -> "a join waits");
 
-        if (joins.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
-            room.awaitConvergence(1, 2);
-        }
+        joins.forEach(join -> assertThatThrownBy(join::join)
+                .cause()
+                .hasMessageContaining("has no disk space")
+                .isInstanceOfSatisfying(
+                        RemoteFailureException.class,
+                        failure ->
+                                assertThat(failure.getReason()).isEqualTo(RemoteFailureException.Reason.UNREACHABLE)));
+        simulation.getServer(0).getProcess().setStorageAvailable(true);
+        IntStream.of(1, 2)
+                .forEach(index ->
+                        simulation.awaitResult(room.getUser(index).joinRoom(room.roomId(), room.getServer(0))));
+        room.awaitConvergence(0, 1, 2);
     }
 
     @Test
-    @ExpectedToFail("ServingGuard counts the bytes in flight of a paused stream as a repeated request")
-    void transferResumesAfterEachOfManyStorageOutages() {
+    void fullServerRefersAJoinToAnotherMember() {
+        Fixture room = Fixture.createFixture(new Simulation(1, 3), 2);
+        room.getServer(0).getProcess().setStorageAvailable(false);
+
+        room.simulation().awaitResult(room.getUser(2).joinRoom(room.roomId(), room.getServer(0)));
+
+        room.awaitConvergence(1, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3200000, 150", "1000000, 300", "20000000, 300", "100000000, 20"})
+    void transferResumesAfterEachOfManyStorageOutages(long bitsPerSecond, int delayMillis) {
         Simulation simulation = new Simulation(1, 2);
         simulation.disableEventChecks();
-        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 3_200_000, 150, 0);
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0), simulation.selectServers(1), bitsPerSecond, delayMillis, 0);
         simulation.startServers();
         Fixture room = new Fixture(simulation, simulation.createRoom(simulation.selectServers(0, 1)));
         room.splitNetwork(1);
         simulation.awaitResult(room.getUser(0).sendMessages(room.roomId(), 30_000, 1000));
         simulation.getNetwork().healNetwork();
 
-        for (int outageCount = 0; outageCount < 14; outageCount++) {
+        for (int outageCount = 0;
+                outageCount < 14 && room.getServer(1).findRoom(room.roomId()).getLength() < 30_000;
+                outageCount++) {
             int length = room.getServer(1).findRoom(room.roomId()).getLength();
             simulation.runUntil(
                     () -> room.getServer(1).findRoom(room.roomId()).getLength() > length,

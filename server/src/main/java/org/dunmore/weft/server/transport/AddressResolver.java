@@ -13,10 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.server.config.HostAndPort;
@@ -27,9 +27,9 @@ import org.dunmore.weft.server.config.HostAndPort;
  * and the last known addresses replace a late or failed answer.
  */
 final class AddressResolver {
-    private static final int MAX_THREADS = 64;
-    private static final int MAX_RETRY_THREADS = 8;
-    private static final int MAX_QUEUED_LOOKUPS = 1024;
+    /** The limit of each pool. No look-up is queued, because it would wait for the timeouts of other names. */
+    private static final int MAX_THREADS = 512;
+
     private static final int MAX_REMEMBERED_HOSTS = 4096;
 
     /** Leaves most of the shortest dial timeout to TCP. */
@@ -44,8 +44,8 @@ final class AddressResolver {
     }
 
     private final NameService nameService;
-    private final Executor lookupThreads = createPool(MAX_THREADS);
-    private final Executor retryThreads = createPool(MAX_RETRY_THREADS);
+    private final Executor lookupThreads = createPool();
+    private final Executor retryThreads = createPool();
     private final Map<String, CompletableFuture<List<InetAddress>>> pendingLookups = new HashMap<>();
     private final SequencedMap<String, List<InetAddress>> knownAddresses = new LinkedHashMap<>();
     private final SequencedSet<String> failedHosts = new LinkedHashSet<>();
@@ -126,15 +126,13 @@ final class AddressResolver {
         }
     }
 
-    private static Executor createPool(int threadCount) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
+    private static Executor createPool() {
+        return new ThreadPoolExecutor(
+                0,
+                MAX_THREADS,
                 30,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_LOOKUPS),
+                new SynchronousQueue<>(),
                 Thread.ofPlatform().name("weft-dns").daemon().factory());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Look-ups that time out in a split must not keep other names from resolving. No test queries DNS. */
 class AddressResolverTest {
@@ -82,7 +81,6 @@ class AddressResolverTest {
     }
 
     @Test
-    @ExpectedToFail("all names that have failed share one queue")
     void failedNameResolvesWhileOtherFailedNamesBlock() {
         assertThat(resolver.resolveAddress("local:8448")).failsWithin(TIMEOUT);
         for (int index = 0; index < 96; index++) {
