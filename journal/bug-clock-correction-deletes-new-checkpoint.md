@@ -2,3 +2,5 @@
 
 Found by the tester of the reports. A checkpoint's age was read from its name, which stayed ahead after a backward step of the clock, so concurrent backups failed.
 It now comes from the monotonic clock: see [the fix](bug-crash-in-checkpoint-keeps-erased-content.md). Test: `CheckpointsTest.lifetimeDependsOnMonotonicClockOnly`.
+
+**Cost.** A restart ends the lifetime of a checkpoint, because no trustworthy clock measures its age across that.

@@ -7,3 +7,5 @@ Found by a tester who reviewed the fix for [departed servers](bug-invitees-of-de
 **Decision.** No code change. Serving it a departed server's copy would admit banned users again. Upgrading the joiner ends both, and the changelog orders the upgrade accordingly.
 
 **Test.** `DepartedServerTest.splitHistoriesMeetAfterARestart` covers the merge after the upgrade.
+
+**Cost.** A server of the previous release cannot join through a departed server until it is upgraded.

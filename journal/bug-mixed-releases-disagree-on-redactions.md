@@ -4,3 +4,5 @@ Found by the tester who reviewed the erasure fixes. After a concurrent demotion 
 
 The earlier rule is the bug that the new one fixes, and cannot be changed from outside, so the difference lasts until the upgrade. It is no longer silent: the status marks each connected
 peer that lacks this release's features, and `weft doctor` warns of it. The test is `IncompleteRoomErasureTest.statusNamesPeerOfEarlierRelease`.
+
+**Cost.** One more field for each peer in the status. The histories differ until the upgrade.

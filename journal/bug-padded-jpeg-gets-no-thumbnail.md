@@ -1,7 +1,9 @@
-# A JPEG file with padding between segments gets no thumbnail (open)
+# A JPEG file with padding between segments got no thumbnail
 
-A file with two zero bytes after its first segment is refused as "not a valid jpeg image", although ImageIO decodes it.
+Found while the fixes of the thumbnail limits were reread. A file with two zero bytes after its first segment was refused as "not a valid jpeg image", although ImageIO decodes it.
 
-**Cause.** `JpegHeader` skips only `0xFF` between segments. No fix was tried. One must find the same segments as the decoder, because the memory limits depend on them.
+**Cause.** `JpegHeader` skipped only `0xFF` between segments.
 
-**Test.** `ThumbnailRendererTest.paddingBetweenJpegSegmentsIsSkipped`, expected to fail.
+**Fix.** It skips any bytes up to the next marker, and hides them from the decoder. So both find the same segments, on which the memory limits depend.
+
+**Test.** `ThumbnailRendererTest.paddingBetweenJpegSegmentsIsSkipped`. **Cost.** A file with over 255 paddings and profile parts gets no thumbnail.

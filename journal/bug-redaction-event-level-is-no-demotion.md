@@ -5,3 +5,5 @@ The view rules, the simulator and the checker all compared only the `redact` lev
 
 The loss of either level is now a revocation, whether the user's level falls or the threshold rises. No verdict changes, but such a redaction that is not yet erased stops taking effect.
 The tests are `ContestedErasureTest.lossOfLevelForSendingRedactionsIsADemotion` and `checker/test/canceled-redaction.test.js`.
+
+**Cost.** A text that such a redaction hid is shown again, and must be redacted once more.

@@ -6,3 +6,5 @@ A room counted as recovered once any one member had confirmed it, although the s
 [`ConfirmationGate`](bug-slow-link-erases-before-demotion.md) now waits while any server may return lost events, also after a merely suspected loss. Waiting only for the stored members
 was rejected, because a holder may have joined after the backup. So a server that stays down postpones erasures for moderators' redactions until its key is revoked, or for 7 days.
 The test is `IncompleteRoomErasureTest.restoredOriginAwaitsEachServer`.
+
+**Cost.** That wait. Meanwhile the text is hidden, but stays on the disks.

@@ -44,8 +44,6 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | A revoked key signs valid events | `UntrustedClaimTest.relayDeliversNoEventThatAKeySignedAfterItsRevocation` | A server that holds the revocation accepts the event from a relay |
 | Descriptors choose dial targets | `UntrustedClaimTest.descriptorOfARemoteServerCausesNoDialToLoopback` | The node asks for dials to a loopback address. A fix in the transport would need a test there |
 | Erased text on a server that has left | `ErasureTest.serverThatHasLeftErasesATextThatIsRedactedLater` | It keeps the text |
-| Login lockout behind one NAT | `ClientDeviationTest.knownDeviceLogsInDespiteFailedLoginsFromItsAddress` | 429 for 20 s, for the right password and a known device |
-| `/holders` and receipts confirm a hidden event's ID | `ClientDeviationTest.holdersDoNotConfirmTheIdOfAHiddenEvent`, `receiptDoesNotConfirmTheIdOfAHiddenEvent` | 200, where `/event` gives 404 |
 | The holder count just after a cut | `HolderCountTest.countJustAfterACutIncludesTheWholeSide` | 3 of the 6 reachable holders |
 | Unread counts | `ClientDeviationTest.noticeIsNoNotification`, `mentionIsAHighlight` | A notice counts, and a mention is no highlight |
 

@@ -146,7 +146,8 @@ export class UnreadTracker {
     const { lastArrival } = this;
     const range = await callApi("GET", encodePath`/_weft/client/v1/rooms/${roomId}/unread`);
     const { messages, isComplete } = await fetchFirstMessages(roomId, range.from);
-    if (lastArrival === this.lastArrival || range.last_arrival_index > this.lastArrival.index) {
+    const isLatest = lastArrival === this.lastArrival || range.last_arrival_index > this.lastArrival.index;
+    if (range.last_event_id && isLatest) {
       this.lastArrival = { eventId: range.last_event_id, index: range.last_arrival_index };
     }
     this.#messages = messages;

@@ -16,8 +16,8 @@ import org.dunmore.weft.server.media.FileRangeInput.Range;
  *
  * @param hasSeveralScans whether the decoder keeps the coefficients of the whole image in memory
  * @param orientation the Exif orientation, from 1 to 8
- * @param decodedRanges the file without its color profile. The color engine allocates each table that a profile declares,
- *     whatever the size of the profile
+ * @param decodedRanges the file without its color profile, and without the padding between segments. The color engine
+ *     allocates each table that a profile declares, whatever the size of the profile
  */
 record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedRanges) {
     static final JpegHeader DEFAULT = new JpegHeader(false, 1, List.of(new Range(0, Long.MAX_VALUE)));
@@ -31,6 +31,7 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
 
     private static final int MAX_DECODED_RANGES = 256;
 
+    private static final int STUFFED_BYTE = 0xFF00;
     private static final int FILL_BYTES = 0xFFFF;
     private static final byte[] EXIF_PREFIX = {'E', 'x', 'i', 'f', 0, 0};
     private static final int ORIENTATION_TAG = 0x0112;
@@ -44,10 +45,12 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
         long rangeStart = 0;
         input.seek(2);
         while (true) {
-            long segmentStart = input.getStreamPosition();
-            int marker = input.readUnsignedShort();
-            while (marker == FILL_BYTES) {
-                marker = 0xFF00 | input.readUnsignedByte();
+            long paddingStart = input.getStreamPosition();
+            int marker = readMarker(input);
+            long segmentStart = input.getStreamPosition() - 2;
+            if (segmentStart > paddingStart) {
+                addRange(otherRanges, rangeStart, paddingStart);
+                rangeStart = segmentStart;
             }
             // A marker without a length would let the decoder find other segments than this loop does.
             requireRule(
@@ -62,15 +65,28 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
             } else if (marker == BASELINE_FRAME || marker == EXTENDED_FRAME) {
                 sequentialComponentCount = segment[5];
             } else if (marker == COLOR_PROFILE_SEGMENT) {
-                if (segmentStart > rangeStart) {
-                    otherRanges.add(new Range(rangeStart, segmentStart));
-                    requireRule(otherRanges.size() < MAX_DECODED_RANGES, "JPEG color profile has too many parts");
-                }
+                addRange(otherRanges, rangeStart, segmentStart);
                 rangeStart = input.getStreamPosition();
             } else if (marker == EXIF_SEGMENT && Arrays.mismatch(segment, EXIF_PREFIX) == EXIF_PREFIX.length) {
                 orientation = readOrientation(
                         ByteBuffer.wrap(segment).position(EXIF_PREFIX.length).slice());
             }
+        }
+    }
+
+    /** Skips any bytes before the next marker, as decoders do. */
+    private static int readMarker(ImageInputStream input) throws IOException {
+        int marker = input.readUnsignedShort();
+        while (marker <= STUFFED_BYTE || marker == FILL_BYTES) {
+            marker = (marker & 0xFF) << Byte.SIZE | input.readUnsignedByte();
+        }
+        return marker;
+    }
+
+    private static void addRange(List<Range> ranges, long start, long end) {
+        if (end > start) {
+            ranges.add(new Range(start, end));
+            requireRule(ranges.size() < MAX_DECODED_RANGES, "JPEG file has too many paddings and color profile parts");
         }
     }
 

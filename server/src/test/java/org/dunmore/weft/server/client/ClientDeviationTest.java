@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** Known wrong answers of the client API. */
+/** Small answers of the client API that are or were wrong. */
 class ClientDeviationTest {
     private final ApiFixture server = new ApiFixture("camp.test");
     private final ApiFixture.User amal = server.registerUser("amal");
@@ -17,7 +17,6 @@ class ClientDeviationTest {
 
     /** The device ID is a secret of the user's own client, which tells it from the guesser at the same address. */
     @Test
-    @ExpectedToFail("failed logins are limited for each user and address")
     void knownDeviceLogsInDespiteFailedLoginsFromItsAddress() {
         String password = "correct horse";
         ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("cleo", password))
@@ -28,12 +27,20 @@ class ClientDeviationTest {
             server.logIn("cleo", "wrong").assertError(403, "M_FORBIDDEN");
         }
 
-        server.getAnonymousUser()
+        logInOnDevice("cleo", password, "UNKNOWN").assertError(429, "M_LIMIT_EXCEEDED");
+        logInOnDevice("cleo", password, deviceId).assertOk();
+        for (int attempt = 0; attempt < 10; attempt++) {
+            logInOnDevice("cleo", "wrong", deviceId).assertError(403, "M_FORBIDDEN");
+        }
+        logInOnDevice("cleo", "wrong", deviceId).assertError(429, "M_LIMIT_EXCEEDED");
+    }
+
+    private ApiFixture.Reply logInOnDevice(String user, String password, String deviceId) {
+        return server.getAnonymousUser()
                 .post(
                         "/login",
-                        "{'type':'m.login.password','user':'cleo','password':'%s','device_id':'%s'}"
-                                .formatted(password, deviceId))
-                .assertOk();
+                        "{'type':'m.login.password','user':'%s','password':'%s','device_id':'%s'}"
+                                .formatted(user, password, deviceId));
     }
 
     @Test
@@ -54,7 +61,6 @@ class ClientDeviationTest {
     }
 
     @Test
-    @ExpectedToFail("/holders does not apply the history visibility")
     void holdersDoNotConfirmTheIdOfAHiddenEvent() {
         String eventId = sendHiddenMessage();
 
@@ -62,11 +68,38 @@ class ClientDeviationTest {
     }
 
     @Test
-    @ExpectedToFail("receipts do not apply the history visibility")
     void receiptDoesNotConfirmTheIdOfAHiddenEvent() {
         String eventId = sendHiddenMessage();
 
         bo.post(roomPath + "/receipt/m.read/" + eventId, "{}").assertError(404, "M_NOT_FOUND");
+        bo.post(roomPath + "/read_markers", "{'m.fully_read':'" + eventId + "'}")
+                .assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    void refusedRedactionDoesNotConfirmTheIdOfAHiddenEvent() {
+        String eventId = sendHiddenMessage();
+
+        bo.put(roomPath + "/redact/" + eventId + "/1", "{}").assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    void unreadRangeNamesNoHiddenEventThatArrivedLate() {
+        ApiFixture remoteServer = new ApiFixture("depot.test");
+        ApiFixture.User cleo = remoteServer.registerUser("cleo");
+        amal.put(roomPath + "/state/m.room.history_visibility", "{'history_visibility':'joined'}")
+                .assertOk();
+        remoteServer.pullFrom(server, roomId);
+        cleo.joinRoom(roomId);
+        String hiddenId = cleo.sendText(roomId, "hidden").getString("event_id");
+        bo.joinRoom(roomId);
+        String visibleId = amal.sendText(roomId, "visible").getString("event_id");
+        server.pullFrom(remoteServer, roomId);
+
+        String path = "/_weft/client/v1" + roomPath + "/unread";
+        assertThat(amal.get(path).getString("last_event_id")).isEqualTo(hiddenId);
+        assertThat(bo.get(path).getString("last_event_id")).isEqualTo(visibleId);
+        bo.post(roomPath + "/receipt/m.read/" + visibleId, "{}").assertOk();
     }
 
     /** Returns the ID of a message that precedes the join of {@link #bo}, who may not read it. */

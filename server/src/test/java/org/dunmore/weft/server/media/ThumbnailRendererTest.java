@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThumbnailRendererTest {
     @TempDir
@@ -104,14 +104,14 @@ class ThumbnailRendererTest {
                 .isGreaterThan(200);
     }
 
-    @Test
-    @ExpectedToFail("JpegHeader accepts only 0xFF between segments, whereas decoders skip any byte")
-    void paddingBetweenJpegSegmentsIsSkipped() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"0000", "20", "ffff", "ff00", "41ff00c0"})
+    void paddingBetweenJpegSegmentsIsSkipped(String paddingHex) throws IOException {
         byte[] image = encodeImage("jpeg", 80, 40);
         int secondSegmentOffset = 4 + ByteBuffer.wrap(image).getShort(4);
         byte[] paddedImage = new ByteWriter()
                 .writeBytes(image, 0, secondSegmentOffset)
-                .writeBytes(new byte[2])
+                .writeBytes(HexFormat.of().parseHex(paddingHex))
                 .writeBytes(image, secondSegmentOffset, image.length - secondSegmentOffset)
                 .toByteArray();
         assertThat(ImageIO.read(new ByteArrayInputStream(paddedImage)).getWidth())

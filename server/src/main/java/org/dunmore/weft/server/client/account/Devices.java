@@ -86,6 +86,10 @@ public final class Devices {
         return devices.list(userId).stream().map(Devices::renderDevice).toList();
     }
 
+    boolean hasDevice(String userId, String deviceId) {
+        return devices.find(userId, deviceId) != null;
+    }
+
     ObjectNode getDevice(String userId, String deviceId) {
         return renderDevice(getStoredDevice(userId, deviceId));
     }

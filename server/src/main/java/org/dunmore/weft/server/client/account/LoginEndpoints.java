@@ -12,6 +12,7 @@ import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Login, logout, password changes and device management. */
@@ -34,6 +35,9 @@ public final class LoginEndpoints {
     private final RateLimiter addressLimiter;
     private final RateLimiter addressFailureLimiter;
     private final RateLimiter userFailureLimiter;
+    private final RateLimiter deviceFailureLimiter;
+
+    private record FailureLimit(RateLimiter limiter, String key) {}
 
     public LoginEndpoints(ServerContext context, Accounts accounts, Devices devices) {
         this.context = context;
@@ -43,6 +47,8 @@ public final class LoginEndpoints {
                 new RateLimiter(context, "logins from this address", ADDRESS_BURST_COUNT, ADDRESS_INTERVAL_MILLIS);
         addressFailureLimiter = new RateLimiter(
                 context, "failed logins for this user from this address", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
+        deviceFailureLimiter = new RateLimiter(
+                context, "failed logins from this device", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
         userFailureLimiter = new RateLimiter(
                 context,
                 "failed logins for this user",
@@ -110,13 +116,14 @@ public final class LoginEndpoints {
         }
         String userId = parseUserId(body);
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
-        return verifyPassword(request, addressId, userId, body).thenApply(matches -> {
-            if (!matches) {
-                throw MatrixException.createForbiddenError(WRONG_PASSWORD);
-            }
-            // On a full disk, logins and logouts use the reserve, so that users can still read.
-            return Response.fromJson(devices.logIn(userId, device));
-        });
+        return verifyPassword(request, addressId, userId, device.deviceId(), body)
+                .thenApply(matches -> {
+                    if (!matches) {
+                        throw MatrixException.createForbiddenError(WRONG_PASSWORD);
+                    }
+                    // On a full disk, logins and logouts use the reserve, so that users can still read.
+                    return Response.fromJson(devices.logIn(userId, device));
+                });
     }
 
     private String parseUserId(JsonFields body) {
@@ -135,22 +142,29 @@ public final class LoginEndpoints {
 
     /** An attempt holds its permits only while its hash runs, so attempts that wait do not count as failed. */
     private CompletableFuture<Boolean> verifyPassword(
-            Request request, String clientId, String userId, JsonFields credentials) {
+            Request request, String clientId, String userId, @Nullable String deviceId, JsonFields credentials) {
         String password = credentials.getString("password");
-        String addressKey = getAddressId(request) + " " + userId;
+        List<FailureLimit> limits = listFailureLimits(request, userId, deviceId);
         Runnable acquirePermits = () -> {
-            userFailureLimiter.requirePermit(userId);
-            addressFailureLimiter.acquirePermit(addressKey);
-            userFailureLimiter.acquirePermit(userId);
+            limits.forEach(limit -> limit.limiter.requirePermit(limit.key));
+            limits.forEach(limit -> limit.limiter.acquirePermit(limit.key));
         };
         return accounts.verifyPassword(clientId, userId, password, acquirePermits)
                 .thenApply(matches -> {
                     if (matches) {
-                        addressFailureLimiter.releasePermit(addressKey);
-                        userFailureLimiter.releasePermit(userId);
+                        limits.forEach(limit -> limit.limiter.releasePermit(limit.key));
                     }
                     return matches;
                 });
+    }
+
+    /** Only a user's own clients know the IDs of the user's devices, so the failures of others do not delay those. */
+    private List<FailureLimit> listFailureLimits(Request request, String userId, @Nullable String deviceId) {
+        return deviceId != null && devices.hasDevice(userId, deviceId)
+                ? List.of(new FailureLimit(deviceFailureLimiter, userId + " " + deviceId))
+                : List.of(
+                        new FailureLimit(userFailureLimiter, userId),
+                        new FailureLimit(addressFailureLimiter, getAddressId(request) + " " + userId));
     }
 
     private CompletableFuture<Response> changePassword(Request request, Session session) {
@@ -188,7 +202,7 @@ public final class LoginEndpoints {
         if (!PASSWORD_TYPE.equals(auth.findString("type"))) {
             return CompletableFuture.completedFuture(InteractiveAuth.requestStage(PASSWORD_TYPE));
         }
-        return verifyPassword(request, session.userId(), session.userId(), auth)
+        return verifyPassword(request, session.userId(), session.userId(), session.deviceId(), auth)
                 .thenCompose(matches -> matches
                         ? action.get().thenApply(_ -> Response.EMPTY_OBJECT)
                         : CompletableFuture.completedFuture(

@@ -16,6 +16,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
@@ -66,9 +67,22 @@ public final class RoomAccess {
         }
         StoredEvent event = position < 0 ? null : room.getEvent(position);
         if (event == null || !event.isAccepted() || event.isMerge()) {
-            throw MatrixException.createNotFoundError("the room has no event " + eventId);
+            throw createUnknownEventError(eventId);
         }
         return event;
+    }
+
+    /** Like {@link #getEvent}, but an event that {@code userId} may not see gives the same error as an unknown one. */
+    public static StoredEvent getVisibleEvent(RoomView view, String userId, String eventId) {
+        StoredEvent event = getEvent(view.getRoom(), eventId);
+        if (!view.getAccess(userId).canSee(event.getPosition())) {
+            throw createUnknownEventError(eventId);
+        }
+        return event;
+    }
+
+    private static MatrixException createUnknownEventError(String eventId) {
+        return MatrixException.createNotFoundError("the room has no event " + eventId + ", or the user may not see it");
     }
 
     /** Returns the content of a current state event before any redaction, or an empty object. */

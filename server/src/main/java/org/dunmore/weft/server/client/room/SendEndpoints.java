@@ -98,9 +98,11 @@ public final class SendEndpoints {
     /** The authorization rules accept any redaction, and other servers trust this one for its own users' events. */
     private void requireRedactionRight(RoomId roomId, String userId, String targetId) {
         Room room = rooms.getJoinedRoom(roomId, userId);
-        StoredEvent target = RoomAccess.getEvent(room, targetId);
         PowerLevels levels = room.getCurrentState().getPowerLevels();
+        StoredEvent target = RoomAccess.getEvent(room, targetId);
         if (!target.getBody().sender().equals(userId) && levels.getUserLevel(userId) < levels.getRedactLevel()) {
+            // A 403 would confirm the ID of a hidden event.
+            var _ = RoomAccess.getVisibleEvent(views.apply(room), userId, targetId);
             throw MatrixException.createForbiddenError("the sender's power level is below the redact level");
         }
     }

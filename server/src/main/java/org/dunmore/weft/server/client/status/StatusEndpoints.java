@@ -97,8 +97,9 @@ public final class StatusEndpoints {
     private CompletableFuture<Response> countHolders(Request request) {
         Session session = routes.authenticateRequest(request);
         Room room = getRoom(request, session);
-        EventId eventId =
-                RoomAccess.getEvent(room, request.getPathParameter("eventId")).getId();
+        EventId eventId = RoomAccess.getVisibleEvent(
+                        timeline.getView(room), session.userId(), request.getPathParameter("eventId"))
+                .getId();
         holdersLimiter.acquirePermit(session.userId());
         String initialSetId = getServerSetId(room);
         return context.gateway().countHolders(room.getId(), eventId).thenApply(holderCount -> {
@@ -173,12 +174,16 @@ public final class StatusEndpoints {
     }
 
     private Response getUnreadRange(Request request) {
-        Room room = getRoom(request, routes.authenticateRequest(request));
-        int lastPosition = lastEvents.findLastPosition(room);
-        return Response.fromJson(JsonFields.createObject()
-                .put("from", timeline.openAccess(request).createUnreadToken())
-                .put("last_event_id", room.getEvent(lastPosition).getId().toString())
-                .put("last_arrival_index", lastPosition));
+        Session session = routes.authenticateRequest(request);
+        Room room = getRoom(request, session);
+        ObjectNode response = JsonFields.createObject()
+                .put("from", timeline.openAccess(request).createUnreadToken());
+        lastEvents
+                .findLastVisiblePosition(room, timeline.getView(room).getAccess(session.userId()))
+                .ifPresent(position -> response.put(
+                                "last_event_id", room.getEvent(position).getId().toString())
+                        .put("last_arrival_index", position));
+        return Response.fromJson(response);
     }
 
     /** Lists the other servers, connected ones first, and apart from them those that are known to be unreachable. */

@@ -156,8 +156,9 @@ public final class Receipts {
             throw MatrixException.createInvalidParameterError(
                     "thread_id must not be empty, and must be absent for m.fully_read");
         }
-        moveMarker(
-                room, session.userId(), type, RoomAccess.getEvent(room, request.getPathParameter("eventId")), threadId);
+        StoredEvent event =
+                RoomAccess.getVisibleEvent(views.apply(room), session.userId(), request.getPathParameter("eventId"));
+        moveMarker(room, session.userId(), type, event, threadId);
         return Response.EMPTY_OBJECT;
     }
 
@@ -168,7 +169,7 @@ public final class Receipts {
         for (String type : MARKER_TYPES) {
             String eventId = body.findString(type);
             if (eventId != null) {
-                eventsByType.put(type, RoomAccess.getEvent(room, eventId));
+                eventsByType.put(type, RoomAccess.getVisibleEvent(views.apply(room), session.userId(), eventId));
             }
         }
         eventsByType.forEach((type, event) -> moveMarker(room, session.userId(), type, event, null));
