@@ -44,6 +44,33 @@ class StatusTest {
         server.registerUser("outsider").get(prefix + "/ban").assertError(404, "M_NOT_FOUND");
     }
 
+    @Test
+    void anotherMemberReportsAnUnbanAfterTheServerOfTheBanHasLeft() {
+        ApiFixture memberServer = new ApiFixture("c.test");
+        ApiFixture bannedServer = new ApiFixture("peer.test");
+        User cleo = memberServer.registerUser("cleo");
+        User bo = bannedServer.registerUser("bo");
+        String path = "/rooms/" + roomId;
+        String target = "{'user_id':'" + bo.id + "'}";
+        memberServer.pullFrom(server, roomId);
+        cleo.joinRoom(roomId);
+        server.pullFrom(memberServer, roomId);
+        amal.put(path + "/state/m.room.power_levels", "{'users':{'" + cleo.id + "':50}}")
+                .assertOk();
+        amal.post(path + "/ban", target).assertOk();
+        bannedServer.pullFrom(server, roomId);
+        bannedServer.gateway.reachablePeers.putAll(Map.of("a.test", server.gateway, "c.test", memberServer.gateway));
+        amal.post(path + "/leave", "{}").assertOk();
+        memberServer.pullFrom(server, roomId);
+        bo.get(prefix + "/ban").assertBody("{'banned':true}");
+
+        cleo.post(path + "/unban", target).assertOk();
+
+        bo.get(prefix + "/ban").assertBody("{'banned':false}");
+        bannedServer.gateway.reachablePeers.remove("a.test");
+        bo.get(prefix + "/ban").assertBody("{'banned':false}");
+    }
+
     private String queryBan(String origin, String queriedRoomId) {
         String query = "{'type':'ban','origin':'b.test','user_id':'@bo:b.test','room_id':'" + queriedRoomId + "'}";
         return new String(

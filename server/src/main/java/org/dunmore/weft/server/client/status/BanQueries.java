@@ -19,10 +19,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Tells a user whether their ban still stands. A server without a member receives no unban, so it asks the server that
- * wrote the ban. The answer is unverified, and changes no state.
+ * wrote the ban, and without its answer other members. The answer is unverified, and changes no state.
  */
 public final class BanQueries {
     private static final String QUERY_TYPE = "ban";
+    private static final int MAX_OTHER_SERVERS = 3;
 
     private final ServerContext context;
     private final RemoteQueries queries;
@@ -50,14 +51,26 @@ public final class BanQueries {
         if (!isBanned || room.getServers().isJoined(context.serverName())) {
             return CompletableFuture.completedFuture(createAnswer(isBanned));
         }
+        CompletableFuture<ObjectNode> answer = askServer(Identifiers.getServerName(member.getSender()), roomId, userId);
+        for (String serverName : room.getServers().getJoinedServers().stream()
+                .filter(name -> !Identifiers.isUserOfServer(member.getSender(), name))
+                .sorted()
+                .limit(MAX_OTHER_SERVERS)
+                .toList()) {
+            answer = answer.exceptionallyCompose(_ -> askServer(serverName, roomId, userId));
+        }
+        return answer;
+    }
+
+    private CompletableFuture<ObjectNode> askServer(String serverName, RoomId roomId, String userId) {
         return queries.sendQuery(
-                Identifiers.getServerName(member.getSender()),
+                serverName,
                 QUERY_TYPE,
                 JsonFields.createObject().put("room_id", roomId.toString()).put("user_id", userId),
                 answer -> createAnswer(answer.getBoolean("banned", true)));
     }
 
-    /** Answers only for the users of the server that asks. */
+    /** Answers only for the users of the server that asks, and not from the outdated copy of a room that it has left. */
     private ObjectNode answerQuery(JsonFields query) {
         String userId = JsonFields.requireUserId("user_id", query.getString("user_id"));
         Room room;
@@ -66,8 +79,9 @@ public final class BanQueries {
         } catch (MalformedDataException _) {
             throw MatrixException.createInvalidParameterError("room_id is malformed");
         }
-        Membership membership =
-                room == null ? Membership.NONE : room.getCurrentState().getMembership(userId);
+        Membership membership = room == null || !room.getServers().isJoined(context.serverName())
+                ? Membership.NONE
+                : room.getCurrentState().getMembership(userId);
         if (membership == Membership.NONE || !Identifiers.getServerName(userId).equals(query.getString("origin"))) {
             throw createUnknownMemberError();
         }

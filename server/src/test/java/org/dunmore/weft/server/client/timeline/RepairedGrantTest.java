@@ -6,6 +6,7 @@ import org.dunmore.weft.core.auth.Membership;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ban cancels its target's concurrent grants, also if a repair has copied or restored them before the ban arrives. */
 class RepairedGrantTest extends ThreeServerRoom {
@@ -48,6 +49,36 @@ class RepairedGrantTest extends ThreeServerRoom {
 
         assertThat(getLevel(moderator)).isZero();
         assertThat(getLevel(bystander)).isEqualTo(75);
+    }
+
+    @Test
+    @ExpectedToFail("only the server that wrote a repair withdraws the grants that it copied")
+    void banCancelsACopiedPromotionWhileTheServerOfTheRepairIsDown() {
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, bystander, 50);
+        creator.setMembership(room, northAdmin, "ban");
+        east.pullFrom(north, room);
+        east.advanceSeconds(2);
+        west.pullFrom(east, room);
+        TestServer.settleServers(room, 2, west, north);
+
+        assertThat(getLevel(bystander)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("a repair waits until each higher user's server has written a state event after the promotion")
+    void demotionHoldsBesideAPromotionThatNoStateEventFollows() {
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, bystander, 75);
+        settleServers();
+
+        assertThat(getLevel(moderator)).isZero();
     }
 
     @Test
