@@ -1,15 +1,24 @@
-# An automatic lift repeats messages in `/sync`
+# An automatic lift repeated messages in `/sync`
 
-Open. The tester of the link and seal fixes found it. `AutoSealTest.liftRepeatsNoMessageThatWasNeverVoidOnTheReadersServer` is expected to fail. No fix was tried.
+Found by the tester of the link and seal fixes. A reader had a message, its server then imported a provisional seal and its lift together, and `/sync` sent the message again. Release d310361 does not have the bug.
 
-1. In a split, `north` bans a user of `south` and has a provisional seal of that user. The script writes the seal with the documented content.
-2. The user sends a message, which a reader on `middle` gets from `/sync`.
-3. `middle` is cut off, and `north` meets `south`. `north` lifts the seal by itself.
-4. `middle` returns and imports the seal and its lift together. The reader gets the ban, the seal, the lift and the message again, with no redaction between.
+## Cause
 
-**Cause.** `Retractions.continueSweep` (`Retractions.java:172`) lists every event for which `Seals.wasVoidBeforeLift` holds. That is a property of the graph, and does not say that this server ever hid the event.
-`RoomUpdate.readRetractions` (`RoomUpdate.java:375`) then sends each one that precedes the token.
+A lift listed every event that its seal covered. That is a property of the graph, and does not say that this server ever hid the event. Concurrent lifts listed the events twice,
+and a page could pass a lifted event before the list reached it. The one test read only on the sealing server, with three messages.
 
-**Elsewhere.** Not tested: two concurrent lifts that replace each other start two sweeps. A moderator's server can write any number of backdated seals and lifts, and so replay another user's messages to every client.
+## Fix
 
-**Release d310361.** It does not have the bug, which came with 351f55b.
+- `OmittedEvents` records an event when this server omits it for a provisional seal. When the seal leaves the state, for any reason, each record becomes one entry of `Retractions` and is deleted.
+- Each seal's sweep stores how much of the log could have been shown before it. Only a later event is sent. An earlier one causes a [limited timeline](bug-lifted-message-stays-redacted.md).
+- A page or window does not advance until the client has all entries. So lifted messages also precede the page's later events.
+
+## Tests
+
+`AutoSealTest.liftRepeatsNoMessageThatWasNeverVoidOnTheReadersServer`, and `LiftedSealSyncTest`: concurrent lifts, a lift of several pages, a rejoin, and random orders of seals, syncs and restarts.
+
+## Cost and limits
+
+- One row for each omitted event, in the new table `OMITTED_EVENTS`, and trailing fields in `RETRACTIONS` and `SEAL_SWEEPS`. d310361 ignores all three.
+- A room's new messages wait for a client's backlog of synthetic redactions.
+- By reading, not reproduced: a client that rejoins a room with over 300 synthetic redactions reads the rest of the list in pages, and can get an earlier lifted message again.

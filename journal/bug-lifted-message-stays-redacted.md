@@ -1,16 +1,13 @@
-# A message stays deleted in a client after its automatic seal is lifted
+# A message stayed deleted in a client after its automatic seal was lifted
 
-Open. The tester of the link and seal fixes found it. `AutoSealTest.liftResetsTheTimelineOfAClientThatReceivedARedaction` is expected to fail. No fix was tried.
+Found by the tester of the link and seal fixes. A matrix-js-sdk client showed a message, got a synthetic redaction for a provisional seal, and kept it redacted after the lift.
 
-1. In a split, `north` bans a user of `south` and has a provisional seal of that user. The script writes the seal with the documented content, as `storedSealIsLiftedAfterAStartOnlyIfItIsAutomatic` does.
-2. The user sends a message. An unchanged matrix-js-sdk client of another user of `south` shows it.
-3. The split heals. The client gets a synthetic redaction. About 30 s later, `north` lifts the seal by itself.
-4. `/messages` has the text, and the client does not. `--control` omits the seal.
+**Cause.** The lift sent the message again under its own ID, and a client ignores an ID that it knows.
 
-**Cause.** `RoomUpdate.addLiftedEvent` (`RoomUpdate.java:382`) sends the message again under its own ID. The client knows that ID and has redacted it, so it ignores the copy.
-351f55b therefore helps only clients that never saw the message. Any server that receives a void message before the seal has the other kind.
-A `limited` timeline after such a lift, or no synthetic redaction for a provisional seal, would avoid this.
+**Fix.** If the server could have shown the message before the seal, the response after the lift is `limited` and does not have it. The client drops its timeline, and `/messages` serves the text.
+[bug-lift-repeats-synced-message.md](bug-lift-repeats-synced-message.md) has the mechanism. Sending no redaction for a provisional seal was rejected: a hostile user's void messages would stay in clients.
 
-**Elsewhere.** By reading, the web client skips known IDs too (`web/src/main/model/timeline.js`, `#applyLiveEvents`). It was not run.
+**Test.** `AutoSealTest.liftResetsTheTimelineOfAClientThatReceivedARedaction`.
 
-**Release d310361.** It has no automatic lifts. It keeps such a message hidden until a moderator lifts the seal, and then tells no client.
+**Cost.** A token does not say whether its client passed such a message before or under the seal. So both kinds get the limited timeline, and the second has the message only from `/messages`.
+A client that keeps its events across a limited timeline keeps the redaction.

@@ -37,4 +37,4 @@ expected to fail.
 
 ## Cost
 
-Imitating a backlog is cheap: a missing head and 48 KiB of padding, or 16 KiB while a member reports a backlog. A server that delivers through others, or closes each connection at once, has no contact and is not sealed.
+Imitating a backlog is cheap: a missing head and 48 KiB of padding, or 16 KiB while a member reports a backlog. A server that delivers through others and refuses connections has no contact, and is not sealed.

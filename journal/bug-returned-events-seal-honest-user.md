@@ -24,6 +24,5 @@ Making every seal provisional was rejected: an attacker would reveal its message
 
 - In a room of over 20 origins, the decision not to lift is kept in memory. After a restart, the seal is lifted if its server has settled and stopped.
 - With over 20 successive returns on one connection, an honest user's last messages are void until 30 s after the last return.
-- Bundles are not counted as holders. More successive small bundles of lost events than the room has origins, at least four and under five minutes apart, still cause [a final seal](bug-small-bundles-seal-honest-user.md).
-- After a lift, `/sync` can repeat a message: one that the client got before the seal arrived, or one of a set that is larger than a page.
+- [Bundles](bug-small-bundles-seal-honest-user.md) and [repeated messages](bug-lift-repeats-synced-message.md) were fixed separately.
 - A hostile server can reveal its void messages more than once, after hours of silence.

@@ -1,7 +1,11 @@
-# A server that closes each connection is not sealed (open)
+# A server that closed each connection was not sealed
 
 Left by the fix for [padded messages](bug-padded-messages-avoid-seal.md). A banned user's server closed each connection just after sending a pack. In 700 simulated seconds it delivered 1,400 events, and got no seal.
 
-**Cause.** `EvasionEvidence` counts an arrival only if its origin has an idle connection at the next poll. No fix was tried: an honest server whose events others relay has no connection either. Seal the user by hand.
+**Cause.** `EvasionEvidence` counted an arrival only if its origin had an idle connection at the next poll.
 
-**Test.** `ShortConnectionSealTest.serverThatClosesEachConnectionIsSealed`, expected to fail. The same server is sealed after 11 s if it stays connected.
+**Fix.** `DeliveredEvents` records which events a suspected server delivered itself, and such an arrival is contact. Events that others relay still count only while their origin is connected.
+
+**Tests.** `ShortConnectionSealTest`, and `AutoSealTest.sealsAServerThatIsConnectedOnlyWhileItDelivers`.
+
+**Cost.** The seal takes 10 minutes, and is provisional. One bit for each later event of the room, for each suspected server, until a restart. Full packs stay exempt, because an honest backlog on a flapping link has them.

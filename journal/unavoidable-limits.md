@@ -27,6 +27,16 @@ can search for IDs, so no tie-breaker helps. Counting other servers' citations a
 
 A demotion by a user of a higher level has other authority than what is concurrent with it, and binds.
 
+## A seal within an hour for a server that imitates a backlog
+
+In one run, an honest user wrote a backlog before a kick reached their server, and it needs two hours of the link. In the other, a hostile server writes the same events after it has seen the kick,
+and sends them with the honest code through a link that it throttles. It chooses the timestamps, parents and heads, so the moderator's server receives the same bytes at the same times.
+A rule that seals the second within an hour therefore voids the rest of the first. A later lift still leaves those messages void for an hour, and for good if their server is lost before it settles.
+
+So two promises conflict, and Weft keeps the messages: it seals after a million events, and a moderator can seal at once. `HonestSealFaultTest.backlogThatTakesOverAnHourVoidsNothing` is the first run, and
+`AutoSealTest.sealsAServerThatImitatesABacklogWithinAnHour`, which is expected to fail, is the second. That the latter never takes the change is no evidence, because an honest server with a full disk does not either.
+This does not cover arrivals that no backlog has, such as small packs or [short connections](bug-short-connections-avoid-seal.md).
+
 ## An origin erased before any news of the demotion could reach it
 
 A moderator redacts on the origin's side of a split. In one run the other side demotes that moderator; in another it does nothing, or is gone for good. The origin receives the same

@@ -96,6 +96,7 @@ public enum Table {
     DEFERRED_LEAVES(0x69),
     ERASED_THREAD_ROOTS(0x6B),
     SEARCH_FILTERS(0x6C),
+    OMITTED_EVENTS(0x70),
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),

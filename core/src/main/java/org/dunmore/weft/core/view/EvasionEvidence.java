@@ -20,7 +20,7 @@ final class EvasionEvidence {
     private static final int CONTRADICTION_EXPIRY_POLLS = 300;
     private static final int MAX_UNEXPLAINED_ARRIVAL_COUNT = 60;
 
-    /** The limit on unexplained arrivals until the server answers the first request of an offer. */
+    /** The limit on unexplained arrivals while the server ignores the first request of an offer. */
     private static final int MAX_UNANSWERED_ARRIVAL_COUNT = 8;
 
     private static final int UNEXPLAINED_ARRIVAL_INTERVAL_POLLS = 10;
@@ -56,7 +56,7 @@ final class EvasionEvidence {
         NONE,
         /** No backlog explains the server's events. An honest server settles and becomes quiet later. */
         PROVISIONAL,
-        /** Further events have followed more settlements on one connection than other servers can explain. */
+        /** The server itself has delivered further events after more settlements than other servers can explain. */
         FINAL
     }
 
@@ -66,13 +66,13 @@ final class EvasionEvidence {
     private final ArrayDeque<EventId> missingHeadIds = new ArrayDeque<>();
 
     /** The length of the log at the first suspicion, which bounds what the server needs before it has the change. */
-    private final int maxForeignEventCount;
+    private final int maxReceivedEventCount;
 
     private boolean isOffering;
     private boolean hasAnswer;
     private boolean holdsChange;
     private long answerConnectionId = -1;
-    private long foreignEventCount;
+    private long receivedEventCount;
 
     private long settledConnectionId = -1;
 
@@ -82,9 +82,13 @@ final class EvasionEvidence {
     /** The position of the latest event that was recorded since the last poll, or -1. */
     private int arrivalPosition = -1;
 
+    /** Whether the server itself delivered an event that was recorded since the last poll. */
+    private boolean isDirectArrival;
+
     private boolean hasUnconfirmedContradiction;
+    private boolean isContradictionDirect;
     private int contradictionCount;
-    private int recentContradictionCount;
+    private int directContradictionCount;
     private long contradictionPoll;
     private int unexplainedArrivalCount;
     private int unansweredArrivalCount;
@@ -98,12 +102,13 @@ final class EvasionEvidence {
         this.room = room;
         this.change = change;
         this.probe = probe;
-        maxForeignEventCount = room.getLength();
+        maxReceivedEventCount = room.getLength();
     }
 
     /** Records an event of the server that ignores the change. */
     void recordEvent(int position) {
         arrivalPosition = position;
+        isDirectArrival = isDirectArrival || probe.hasDeliveredEvent(position);
         eventCount++;
     }
 
@@ -131,6 +136,7 @@ final class EvasionEvidence {
 
     void clearProvisionalEvidence() {
         unexplainedArrivalCount = 0;
+        contradictionCount = 0;
         eventCount = 0;
     }
 
@@ -144,6 +150,7 @@ final class EvasionEvidence {
         }
         boolean isOverLimit = arrivalPosition >= 0 && judgeArrival(pollIndex, batch);
         arrivalPosition = -1;
+        isDirectArrival = false;
         while (!missingHeadIds.isEmpty() && examineHead(missingHeadIds.element())) {
             missingHeadIds.remove();
         }
@@ -151,7 +158,7 @@ final class EvasionEvidence {
             // If the server has lost events, each other origin of the room can return a longer part of them once.
             int finalCount = Math.max(
                     MIN_FINAL_CONTRADICTION_COUNT, room.getChains().getOrigins().size());
-            if (recentContradictionCount >= finalCount) {
+            if (directContradictionCount >= finalCount) {
                 return Verdict.FINAL;
             }
             isOverLimit |= contradictionCount >= Math.min(finalCount, MAX_CONTRADICTION_COUNT);
@@ -165,13 +172,13 @@ final class EvasionEvidence {
         holdsChange = false;
         missingHeadIds.clear();
         holdings.headIds().stream().filter(headId -> !examineHead(headId)).forEach(missingHeadIds::add);
-        long reportedCount = Math.min(holdings.foreignEventCount(), maxForeignEventCount);
-        if (!holdsChange && reportedCount > foreignEventCount) {
+        long reportedCount = Math.min(holdings.receivedEventCount(), maxReceivedEventCount);
+        if (!holdsChange && reportedCount > receivedEventCount) {
             // The server is receiving the events that precede the change.
             unexplainedArrivalCount = 0;
             clearIdlePolls();
         }
-        foreignEventCount = Math.max(foreignEventCount, reportedCount);
+        receivedEventCount = Math.max(receivedEventCount, reportedCount);
     }
 
     private void clearIdlePolls() {
@@ -195,7 +202,10 @@ final class EvasionEvidence {
         lastActivityPoll = pollIndex;
         startOffer();
         boolean isBacklogPending = probe.isBacklogPending();
-        hasUnconfirmedContradiction |= arrivalPosition >= settledLength && batch == Batch.SMALL && !isBacklogPending;
+        if (arrivalPosition >= settledLength && batch == Batch.SMALL && !isBacklogPending) {
+            hasUnconfirmedContradiction = true;
+            isContradictionDirect |= isDirectArrival;
+        }
         // A server that has no member announces no backlog, so its missing heads are the only report.
         if (batch == Batch.FULL_PACK && (isBacklogPending || !missingHeadIds.isEmpty())) {
             // Duplicates shorten some packs of an honest backlog.
@@ -204,14 +214,20 @@ final class EvasionEvidence {
             return eventCount > MAX_EVENT_COUNT;
         }
         boolean isBacklog = batch == Batch.PARTIAL || (batch == Batch.BULK && isBacklogPending);
-        if (isBacklog || pollIndex < nextUnexplainedArrivalPoll || !probe.hasIdleConnection()) {
+        // A closed connection reports no backlog, so a full pack is exempt.
+        boolean hasContact =
+                probe.isConnected() ? probe.hasIdleConnection() : isDirectArrival && batch != Batch.FULL_PACK;
+        if (isBacklog || pollIndex < nextUnexplainedArrivalPoll || !hasContact) {
             return eventCount > MAX_EVENT_COUNT;
         }
         nextUnexplainedArrivalPoll = pollIndex + UNEXPLAINED_ARRIVAL_INTERVAL_POLLS;
         idlePollCount += idlePollsSinceArrival;
         idlePollsSinceArrival = 0;
         return ++unexplainedArrivalCount >= MAX_UNEXPLAINED_ARRIVAL_COUNT
-                || (!hasAnswer && batch != Batch.FULL_PACK && ++unansweredArrivalCount >= MAX_UNANSWERED_ARRIVAL_COUNT)
+                || (!hasAnswer
+                        && batch != Batch.FULL_PACK
+                        && ++unansweredArrivalCount >= MAX_UNANSWERED_ARRIVAL_COUNT
+                        && probe.hasIgnoredRequest())
                 || idlePollCount >= MAX_IDLE_POLLS;
     }
 
@@ -223,15 +239,19 @@ final class EvasionEvidence {
             contradictionCount = 0;
         }
         if (!isSameConnection || pollIndex - contradictionPoll > CONTRADICTION_EXPIRY_POLLS) {
-            recentContradictionCount = 0;
+            directContradictionCount = 0;
         }
         boolean isContradiction = isSameConnection && hasUnconfirmedContradiction;
         if (isContradiction) {
             contradictionCount++;
-            recentContradictionCount++;
+        }
+        // Bundles and other servers can return lost events in any number of parts, without an act of their origin.
+        if (isContradiction && isContradictionDirect) {
+            directContradictionCount++;
             contradictionPoll = pollIndex;
         }
         hasUnconfirmedContradiction = false;
+        isContradictionDirect = false;
         settledConnectionId = answerConnectionId;
         settledLength = room.getLength();
         lastActivityPoll = pollIndex;

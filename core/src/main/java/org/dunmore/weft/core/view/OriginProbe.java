@@ -16,9 +16,9 @@ public interface OriginProbe {
      * One answer of the server.
      *
      * @param headIds the events that the server holds with all their ancestors
-     * @param foreignEventCount how many events of other servers it holds, of those that this server holds too
+     * @param receivedEventCount how many of this server's events it holds, without its own that followed the probe's creation
      */
-    record Holdings(long connectionId, List<EventId> headIds, long foreignEventCount) {}
+    record Holdings(long connectionId, List<EventId> headIds, long receivedEventCount) {}
 
     /** Offers the event and requests the server's heads, repeatedly and on each new connection, until {@link #stopOffer}. */
     void startOffer();
@@ -28,6 +28,14 @@ public interface OriginProbe {
     /** Returns and removes the latest answer since {@link #startOffer}, or null. */
     @Nullable
     Holdings takeHoldings();
+
+    /** Returns whether the server has answered a ping that followed a request for its heads, but not that request. */
+    boolean hasIgnoredRequest();
+
+    /** Returns whether the event at {@code position} first arrived on a connection of the server, after the probe's creation. */
+    boolean hasDeliveredEvent(int position);
+
+    boolean isConnected();
 
     /** Returns whether the server is connected, and no large pack to it occupies that connection. */
     boolean hasIdleConnection();

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventTypes;
@@ -18,15 +18,17 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.OmittedEvents.Omission;
 
 /**
  * This server's append-only list of events that it may have shown in full, and that a state change has since made void
- * or redacted. Clients that hold them need a synthetic redaction. It also lists the events that an automatic lift
- * has made visible, which clients have skipped. The search runs in slices.
+ * or redacted. Clients that hold them need a synthetic redaction. It also lists the events that it omitted
+ * because of a provisional seal that has since been lifted. The search runs in slices.
  */
 public final class Retractions {
     private static final int SWEEP_SLICE_COUNT = 4096;
     private static final int REVIEW_SLICE_COUNT = 128;
+    private static final int LIFT_SLICE_COUNT = 1024;
     private static final int NO_REVIEW = -1;
 
     private final KeyValueStore store;
@@ -34,11 +36,13 @@ public final class Retractions {
     private final Ancestry ancestry;
     private final Seals seals;
     private final Redactions redactions;
+    private final OmittedEvents omittedEvents;
 
-    /** For the position of each seal in force and each automatic lift, the range of the log that is still to be searched. */
+    /** For the position of each seal in force, the range of the log that is still to be searched. */
     private final Map<Integer, Sweep> sweeps = new TreeMap<>();
 
     private boolean hasOpenSweeps = true;
+    private boolean isLiftPending = true;
     private int count;
 
     /** The position from which suppressed redactions are still to be evaluated against the current state. */
@@ -46,10 +50,25 @@ public final class Retractions {
 
     private boolean reviewScheduled;
 
-    /** An entry of the list. The cause is a seal, an automatic lift, a redaction, or the target itself if it is erased. */
-    public record Retraction(int targetPosition, int causePosition) {}
+    /** What a client whose cursor has passed the target needs. */
+    public enum Kind {
+        /** A synthetic redaction. */
+        REDACTION,
+        /** The target, which was void from its arrival until a lift. */
+        DELIVERY,
+        /** A new timeline: the client may hold the target, have redacted it, or have skipped it before a lift. */
+        TIMELINE_RESET
+    }
 
-    private record Sweep(int nextPosition, int endPosition) {}
+    /** An entry of the list. The cause is a seal, a redaction, or the target itself if it is erased or no longer void. */
+    public record Retraction(int targetPosition, int causePosition, Kind kind) {
+        public Retraction(int targetPosition, int causePosition) {
+            this(targetPosition, causePosition, Kind.REDACTION);
+        }
+    }
+
+    /** @param shownLength no event from this position on was shown before the seal took effect */
+    private record Sweep(int nextPosition, int endPosition, int shownLength) {}
 
     Retractions(KeyValueStore store, Room room, Ancestry ancestry, Seals seals, Redactions redactions) {
         this.store = store;
@@ -57,10 +76,14 @@ public final class Retractions {
         this.ancestry = ancestry;
         this.seals = seals;
         this.redactions = redactions;
+        omittedEvents = new OmittedEvents(store, room.getNumber());
         count = readCount(store, room);
         store.scanPrefix(Table.SEAL_SWEEPS.createKey(room.getNumber()), (key, value) -> {
             ByteReader reader = new ByteReader(value);
-            sweeps.put(readLastPart(key), new Sweep(reader.readInt(), reader.readInt()));
+            int nextPosition = reader.readInt();
+            int endPosition = reader.readInt();
+            int shownLength = reader.getRemaining() > 0 ? reader.readInt() : endPosition;
+            sweeps.put(readLastPart(key), new Sweep(nextPosition, endPosition, shownLength));
             return true;
         });
     }
@@ -81,24 +104,30 @@ public final class Retractions {
     public Retraction getRetraction(int index) {
         ByteReader reader =
                 new ByteReader(requireNonNull(store.get(Table.RETRACTIONS.createKey(room.getNumber(), index))));
-        return new Retraction(reader.readInt(), reader.readInt());
+        int targetPosition = reader.readInt();
+        int causePosition = reader.readInt();
+        if (reader.getRemaining() == 0) {
+            return new Retraction(targetPosition, causePosition);
+        }
+        return new Retraction(
+                targetPosition, causePosition, reader.readBoolean() ? Kind.TIMELINE_RESET : Kind.DELIVERY);
     }
 
-    /** Returns whether the cause of {@code retraction} is an automatic lift, so that its target needs to be sent, not redacted. */
-    public boolean isLift(Retraction retraction) {
-        StoredEvent cause = room.getEvent(retraction.causePosition);
-        return retraction.causePosition != retraction.targetPosition
-                && cause.getType().equals(EventTypes.SEAL)
-                && !Contents.parseContent(cause.getBody()).path(Seals.SEALED).booleanValue(false);
+    /** Returns whether the list may lack events that a lift has made visible. A cursor that passed one now would get it twice. */
+    public boolean isLiftPending() {
+        return isLiftPending;
     }
 
     /** Returns whether {@link #searchSlice} has work to do. */
     public boolean isSearchPending() {
-        return hasOpenSweeps || reviewScheduled || reviewPosition != NO_REVIEW;
+        return isLiftPending || hasOpenSweeps || reviewScheduled || reviewPosition != NO_REVIEW;
     }
 
     /** Continues the search for a few milliseconds. */
     public void searchSlice() {
+        if (isLiftPending) {
+            listLiftedEvents();
+        }
         if (reviewPosition == NO_REVIEW && reviewScheduled) {
             reviewPosition = 0;
             reviewScheduled = false;
@@ -128,7 +157,17 @@ public final class Retractions {
         byte[] key = Table.RETRACTED_ERASURES.createKey(room.getNumber(), position);
         if (store.get(key) == null) {
             store.put(key, new byte[0]);
-            appendRetraction(position, position);
+            appendRetraction(new Retraction(position, position));
+        }
+    }
+
+    /** Records that a timeline omits the void {@code event}, if the cause is a provisional seal. */
+    void addOmittedEvent(StoredEvent event) {
+        int sealPosition = isRetractable(event) ? seals.findProvisionalSealPosition(event) : -1;
+        if (sealPosition >= 0) {
+            int shownLength = requireNonNull(sweeps.get(sealPosition)).shownLength;
+            omittedEvents.addIfAbsent(
+                    new Omission(sealPosition, event.getPosition(), event.getPosition() < shownLength));
         }
     }
 
@@ -137,45 +176,63 @@ public final class Retractions {
         reviewScheduled = true;
     }
 
-    /** Starts a sweep for each new seal in force or automatic lift, and drops those that have left the current state. */
-    void updateSweeps() {
+    /**
+     * Starts a sweep for each new seal in force, and drops those that have left the current state.
+     *
+     * @param shownLength no event from this position on has been shown
+     */
+    void updateSweeps(int shownLength) {
         Set<Integer> lapsedPositions = new TreeSet<>(sweeps.keySet());
-        for (StateEvent seal : Stream.concat(seals.getSeals().stream(), seals.getLifts().stream())
-                .toList()) {
+        for (StateEvent seal : seals.getSeals()) {
             if (!lapsedPositions.remove(seal.getPosition())) {
-                storeSweep(seal.getPosition(), new Sweep(0, room.getLength()));
+                storeSweep(seal.getPosition(), new Sweep(0, room.getLength(), shownLength));
                 hasOpenSweeps = true;
             }
         }
         for (int position : lapsedPositions) {
             sweeps.remove(position);
+            isLiftPending = true;
             store.delete(Table.SEAL_SWEEPS.createKey(room.getNumber(), position));
         }
     }
 
     private void continueSweep(int sealPosition, Sweep sweep) {
-        StateEvent lift = seals.getLifts().stream()
-                .filter(event -> event.getPosition() == sealPosition)
-                .findAny()
-                .orElse(null);
-        int voidingPosition = lift == null
-                ? sealPosition
-                : requireNonNull(lift.getReplacedEvent()).getPosition();
         int startPosition =
-                sweep.nextPosition > 0 ? sweep.nextPosition : ancestry.findFirstGapBound(room, voidingPosition);
+                sweep.nextPosition > 0 ? sweep.nextPosition : ancestry.findFirstGapBound(room, sealPosition);
         int endPosition = Math.min(sweep.endPosition, startPosition + SWEEP_SLICE_COUNT);
         for (int position = startPosition; position < endPosition; position++) {
             StoredEvent event = room.getEvent(position);
-            if (event.isAccepted() && !event.isMerge() && !event.isState()) {
-                boolean isAffected = lift == null
-                        ? seals.isVoid(event, event.getSender(), seal -> seal.getPosition() == sealPosition)
-                        : seals.wasVoidBeforeLift(event, lift);
-                if (isAffected && !event.getType().equals(EventTypes.REDACTION)) {
-                    appendRetraction(position, sealPosition);
-                }
+            if (isRetractable(event)
+                    && seals.isVoid(event, event.getSender(), seal -> seal.getPosition() == sealPosition)) {
+                appendRetraction(new Retraction(position, sealPosition));
             }
         }
-        storeSweep(sealPosition, new Sweep(endPosition, sweep.endPosition));
+        storeSweep(sealPosition, new Sweep(endPosition, sweep.endPosition, sweep.shownLength));
+    }
+
+    private static boolean isRetractable(StoredEvent event) {
+        return event.isAccepted()
+                && !event.isMerge()
+                && !event.isState()
+                && !event.getType().equals(EventTypes.REDACTION);
+    }
+
+    /** An omission is removed as it is listed, so further lifts of the same seal list nothing. */
+    private void listLiftedEvents() {
+        List<Omission> omissions =
+                omittedEvents.takeOmissions(sealPosition -> !sweeps.containsKey(sealPosition), LIFT_SLICE_COUNT);
+        isLiftPending = !omissions.isEmpty();
+        for (Omission omission : omissions) {
+            int position = omission.eventPosition();
+            StoredEvent event = room.getEvent(position);
+            int sealPosition = seals.findProvisionalSealPosition(event);
+            if (sealPosition >= 0) {
+                omittedEvents.putOmission(new Omission(sealPosition, position, omission.mayHaveBeenShown()));
+            } else if (!seals.isVoid(event, event.getSender())) {
+                appendRetraction(new Retraction(
+                        position, position, omission.mayHaveBeenShown() ? Kind.TIMELINE_RESET : Kind.DELIVERY));
+            }
+        }
     }
 
     private void reviewRedactions() {
@@ -189,25 +246,29 @@ public final class Retractions {
             StoredEvent target = requireNonNull(redactions.findTarget(redaction));
             if (redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED) {
                 store.delete(Table.SUPPRESSED_REDACTIONS.createKey(room.getNumber(), position));
-                appendRetraction(target.getPosition(), position);
+                appendRetraction(new Retraction(target.getPosition(), position));
             }
         }
         reviewPosition = positions.size() < REVIEW_SLICE_COUNT ? NO_REVIEW : positions.getInt(positions.size() - 1) + 1;
     }
 
-    private void appendRetraction(int targetPosition, int causePosition) {
-        store.put(Table.RETRACTIONS.createKey(room.getNumber(), count++), encodePair(targetPosition, causePosition));
+    private void appendRetraction(Retraction retraction) {
+        ByteWriter writer = new ByteWriter().writeInt(retraction.targetPosition).writeInt(retraction.causePosition);
+        if (retraction.kind != Kind.REDACTION) {
+            writer.writeBoolean(retraction.kind == Kind.TIMELINE_RESET);
+        }
+        store.put(Table.RETRACTIONS.createKey(room.getNumber(), count++), writer.toByteArray());
     }
 
     private void storeSweep(int sealPosition, Sweep sweep) {
         sweeps.put(sealPosition, sweep);
         store.put(
                 Table.SEAL_SWEEPS.createKey(room.getNumber(), sealPosition),
-                encodePair(sweep.nextPosition, sweep.endPosition));
-    }
-
-    private static byte[] encodePair(int first, int second) {
-        return new ByteWriter().writeInt(first).writeInt(second).toByteArray();
+                new ByteWriter()
+                        .writeInt(sweep.nextPosition)
+                        .writeInt(sweep.endPosition)
+                        .writeInt(sweep.shownLength)
+                        .toByteArray());
     }
 
     private static int readLastPart(byte[] key) {

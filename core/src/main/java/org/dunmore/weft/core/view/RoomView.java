@@ -35,10 +35,14 @@ public final class RoomView {
     /** Changes with each new redaction, each erasure and each change of a seal. */
     private int ruleVersion;
 
+    /** The length of the log at the last call of {@link #updateState}. No later event has been shown. */
+    private int shownLength;
+
     private boolean restricted;
 
     RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
         this.room = room;
+        shownLength = room.getLength();
         visibilitySettings = new VisibilitySettings(store, room);
         this.orderTables = orderTables;
         this.ancestry = ancestry;
@@ -107,7 +111,11 @@ public final class RoomView {
                 return null;
             }
         }
-        return seals.isVoid(event, body.sender()) ? null : annotateEvent(event, body, dependencies);
+        if (seals.isVoid(event, body.sender())) {
+            retractions.addOmittedEvent(event);
+            return null;
+        }
+        return annotateEvent(event, body, dependencies);
     }
 
     /** Returns an accepted event with its redaction and label, even if timelines omit it: a void event may be state. */
@@ -215,6 +223,8 @@ public final class RoomView {
     }
 
     private void updateState() {
+        int oldShownLength = shownLength;
+        shownLength = room.getLength();
         if (frontier == room.getCurrentFrontier()) {
             return;
         }
@@ -236,7 +246,7 @@ public final class RoomView {
         });
         retractions.scheduleReview();
         if (ruleVersion != oldVersion || frontier == StateGraph.EMPTY_FRONTIER) {
-            retractions.updateSweeps();
+            retractions.updateSweeps(oldShownLength);
         }
         frontier = room.getCurrentFrontier();
     }

@@ -25,16 +25,12 @@ public final class Seals {
     /** The content property that names a state event. The seal spares the events that have that one in their past. */
     static final String IGNORED_EVENT = "ignored_event";
 
-    private record Seal(StateEvent event, @Nullable StateEvent ignoredEvent) {}
-
-    /** An automatic lift, and the seal that it replaced. */
-    private record Lift(StateEvent event, Seal seal) {}
+    private record Seal(StateEvent event, @Nullable StateEvent ignoredEvent, boolean isProvisional) {}
 
     private final Room room;
     private final Ancestry ancestry;
     private final RightRevocations revocations;
     private final Map<String, Seal> sealsByStateKey = new TreeMap<>();
-    private final Map<String, Lift> liftsByStateKey = new TreeMap<>();
 
     Seals(Room room, Ancestry ancestry, RightRevocations revocations) {
         this.room = room;
@@ -51,30 +47,17 @@ public final class Seals {
     /** Records that the current state now has {@code seal} at {@code stateKey}. */
     void updateSeal(String stateKey, @Nullable StateEvent seal) {
         if (seal != null && isInForce(room, seal)) {
-            sealsByStateKey.put(stateKey, new Seal(seal, findIgnoredEvent(room, seal)));
+            sealsByStateKey.put(
+                    stateKey, new Seal(seal, findIgnoredEvent(room, seal), AutomaticSeals.isProvisional(room, seal)));
         } else {
             sealsByStateKey.remove(stateKey);
         }
-        liftsByStateKey.remove(stateKey);
-        StateEvent replaced = seal == null ? null : seal.getReplacedEvent();
-        if (seal != null
-                && replaced != null
-                && !isInForce(room, seal)
-                && AutomaticSeals.isAutomatic(room, seal)
-                && isInForce(room, replaced)) {
-            liftsByStateKey.put(stateKey, new Lift(seal, new Seal(replaced, findIgnoredEvent(room, replaced))));
-        }
     }
 
-    /** Returns the automatic lifts in the current state. */
-    Collection<StateEvent> getLifts() {
-        return liftsByStateKey.values().stream().map(Lift::event).toList();
-    }
-
-    /** Returns whether the seal that {@code lift}, one of {@link #getLifts}, replaced made {@code event} void. */
-    boolean wasVoidBeforeLift(StoredEvent event, StateEvent lift) {
-        return listSealKeys(event.getSender()).contains(lift.getStateKey())
-                && voidsEvent(requireNonNull(liftsByStateKey.get(lift.getStateKey())).seal, event);
+    /** Returns the position of the provisional seal of its sender that makes {@code event} void, or -1. */
+    int findProvisionalSealPosition(StoredEvent event) {
+        Seal seal = sealsByStateKey.get(StateChange.USER_SEAL_PREFIX + event.getSender());
+        return seal != null && seal.isProvisional && voidsEvent(seal, event) ? seal.event.getPosition() : -1;
     }
 
     private boolean voidsEvent(Seal seal, StoredEvent event) {

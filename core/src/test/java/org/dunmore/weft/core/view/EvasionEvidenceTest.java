@@ -32,6 +32,21 @@ class EvasionEvidenceTest {
         }
 
         @Override
+        public boolean hasIgnoredRequest() {
+            return false;
+        }
+
+        @Override
+        public boolean hasDeliveredEvent(int position) {
+            return true;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
         public boolean hasIdleConnection() {
             return true;
         }

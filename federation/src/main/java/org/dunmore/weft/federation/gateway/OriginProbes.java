@@ -14,6 +14,7 @@ import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.DeliveredEvents;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -67,6 +68,12 @@ public final class OriginProbes {
         private long nextRequestMillis = Scheduler.DISTANT_PAST;
         private boolean awaitsHeads;
 
+        /** The connection of the unanswered request, and whether a ping has followed it and been answered. */
+        private @Nullable Connection requestConnection;
+
+        private boolean hasSentPing;
+        private boolean hasReceivedPong;
+
         HeadsExchange(Room room, String serverName) {
             this.room = room;
             this.serverName = serverName;
@@ -85,9 +92,10 @@ public final class OriginProbes {
         void handleHeads(Connection connection, List<Head> heads) {
             if (awaitsHeads) {
                 awaitsHeads = false;
-                OriginProbe.Holdings holdings = new OriginProbe.Holdings(
-                        connection.getId(), heads.stream().map(Head::id).toList(), countForeignEvents(heads));
-                activeProbes.forEach(probe -> probe.holdings = holdings);
+                requestConnection = null;
+                List<EventId> headIds = heads.stream().map(Head::id).toList();
+                activeProbes.forEach(probe -> probe.holdings = new OriginProbe.Holdings(
+                        connection.getId(), headIds, countReceivedEvents(heads, probe.initialLength)));
             }
         }
 
@@ -97,14 +105,33 @@ public final class OriginProbes {
                 awaitsHeads = true;
                 nextRequestMillis = scheduler.getNow() + MIN_REQUEST_INTERVAL_MILLIS;
                 connection.sendMessage(new Message.HeadsRequest(room.getId()));
+                if (!connection.equals(requestConnection)) {
+                    requestConnection = connection;
+                    hasSentPing = false;
+                    hasReceivedPong = false;
+                } else if (!hasIgnoredRequest()) {
+                    hasSentPing = true;
+                    connection.sendMessage(new Message.Ping());
+                }
             }
         }
 
-        private long countForeignEvents(List<Head> heads) {
+        boolean hasIgnoredRequest() {
+            if (requestConnection == null || !requestConnection.equals(findConnection())) {
+                return false;
+            }
+            hasReceivedPong |= hasSentPing && !requestConnection.awaitsPong();
+            return hasReceivedPong;
+        }
+
+        /** A restored server receives its own events too. Those from {@code initialLength} on may be new, and do not count. */
+        private long countReceivedEvents(List<Head> heads, int initialLength) {
             Map<ServerKey, Integer> countsByOrigin = new HashMap<>();
             for (Head head : heads) {
                 Origin origin = room.getChains().findOrigin(head.origin());
-                if (origin != null && !origin.getCertificate().name().equals(serverName)) {
+                if (origin != null
+                        && (!origin.getCertificate().name().equals(serverName)
+                                || isStoredBelow(head, origin, initialLength))) {
                     int count =
                             Math.min(head.sequence(), origin.getLatestBranch().getHeadSequence());
                     countsByOrigin.merge(head.origin(), count, Math::max);
@@ -112,17 +139,28 @@ public final class OriginProbes {
             }
             return countsByOrigin.values().stream().mapToLong(count -> count).sum();
         }
+
+        private boolean isStoredBelow(Head head, Origin origin, int endPosition) {
+            int position = room.findPosition(head.id(), origin);
+            return position >= 0
+                    && position < endPosition
+                    && room.getEvent(position).getSequence() == head.sequence();
+        }
     }
 
     private final class Probe extends Delivery implements OriginProbe {
         @Nullable
         Holdings holdings;
 
+        final int initialLength;
+
         private final HeadsExchange exchange;
 
         Probe(HeadsExchange exchange, EventId eventId) {
             super(Delivery.Kind.PERIODIC_OFFER, exchange.serverName, eventId);
             this.exchange = exchange;
+            initialLength = exchange.room.getLength();
+            var _ = trackDeliveries();
         }
 
         @Override
@@ -144,6 +182,27 @@ public final class OriginProbes {
             Holdings result = holdings;
             holdings = null;
             return result;
+        }
+
+        @Override
+        public boolean hasIgnoredRequest() {
+            return exchange.hasIgnoredRequest();
+        }
+
+        @Override
+        public boolean hasDeliveredEvent(int position) {
+            DeliveredEvents deliveries = trackDeliveries();
+            return deliveries != null && deliveries.containsPosition(position);
+        }
+
+        private @Nullable DeliveredEvents trackDeliveries() {
+            RoomReplica replica = replicator.findReplica(exchange.room.getId());
+            return replica == null ? null : DeliveredEvents.trackServer(replica, exchange.serverName);
+        }
+
+        @Override
+        public boolean isConnected() {
+            return exchange.findConnection() != null;
         }
 
         @Override

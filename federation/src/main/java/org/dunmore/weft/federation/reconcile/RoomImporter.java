@@ -1,6 +1,8 @@
 package org.dunmore.weft.federation.reconcile;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -31,6 +33,9 @@ final class RoomImporter {
     private final BooleanSupplier authoringGate;
     private final NodeContext context;
     private final Room room;
+
+    /** Has an entry for each server that is suspected of ignoring a ban, kick or demotion. */
+    private final Map<String, DeliveredEvents> deliveriesByServer = new HashMap<>();
 
     /** The stream whose pack is partly authorized, the forks of its peer in that pack, and the sends that wait for it. */
     private @Nullable PackSource authorizingStream;
@@ -105,6 +110,10 @@ final class RoomImporter {
         return lastSenderName;
     }
 
+    DeliveredEvents trackDeliveries(String serverName) {
+        return deliveriesByServer.computeIfAbsent(serverName, _ -> new DeliveredEvents(room.getLength()));
+    }
+
     void endAuthorization(PackSource stream) {
         if (stream.equals(authorizingStream)) {
             authorizingStream = null;
@@ -124,8 +133,12 @@ final class RoomImporter {
         refreshBudget.recordImportCost(deliverer, cost);
     }
 
-    /** Merges the forks of a committed pack, or keeps its {@code bytes} for other peers. */
+    /** Records the sender of a committed pack, and merges its forks or keeps its {@code bytes} for other peers. */
     void prepareForwarding(PackImport packImport, LogRange range, byte[] bytes) {
+        DeliveredEvents deliveries = lastSenderName == null ? null : deliveriesByServer.get(lastSenderName);
+        if (deliveries != null && packImport.getNewCount() > 0) {
+            deliveries.addRange(range);
+        }
         if (needsMerge(packImport)) {
             context.rooms().mergeTips(room);
             // The pack waits for the merge event, so that no other server receives the fork tips uncited.

@@ -20,7 +20,6 @@ import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hostile server 1 ignores the ban of its user, and may close each connection as soon as it has sent a pack on it. */
 class ShortConnectionSealTest {
@@ -35,7 +34,6 @@ class ShortConnectionSealTest {
     }
 
     @Test
-    @ExpectedToFail("an arrival is evidence only if its origin is still connected at the next poll")
     void serverThatClosesEachConnectionIsSealed() {
         closesConnections = true;
         assertSealedWithin(630_000);

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Server 0 removes or mutes the user of the honest server 1 across a split, and faults delay the heal for minutes or hours.
@@ -122,7 +121,6 @@ class HonestSealFaultTest {
 
     /** Server 1 exports six bundles before it loses their events, and server 0 imports one each minute. */
     @Test
-    @ExpectedToFail("each bundle counts as a contradiction, and only other servers can explain one")
     void successiveBundlesOfLostEventsVoidNothing() {
         // The checker would also fail at a provisional seal, which is lifted and voids nothing.
         simulation.disableEventChecks();
@@ -148,7 +146,6 @@ class HonestSealFaultTest {
 
     /** The events that the restored server 1 has lost precede the change, and take about 25 minutes to return. */
     @Test
-    @ExpectedToFail("only events of other origins count as progress toward the change")
     void slowReturnOfOwnLostEventsVoidsNothing() {
         startServers(16_000);
         SimulatedServer.Snapshot snapshot = fixture.getServer(1).takeSnapshot();

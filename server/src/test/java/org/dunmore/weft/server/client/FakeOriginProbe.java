@@ -8,6 +8,12 @@ public final class FakeOriginProbe implements OriginProbe {
     public boolean isOffering;
     public boolean isConnected = true;
     public boolean isBacklogPending;
+    public boolean hasIgnoredRequest;
+
+    /** Whether the server delivers its events itself while it is connected, and while it is not. */
+    public boolean deliversEvents = true;
+
+    public boolean usesShortConnections;
     public @Nullable Holdings holdings;
 
     @Override
@@ -25,6 +31,21 @@ public final class FakeOriginProbe implements OriginProbe {
         Holdings result = holdings;
         holdings = null;
         return result;
+    }
+
+    @Override
+    public boolean hasIgnoredRequest() {
+        return hasIgnoredRequest;
+    }
+
+    @Override
+    public boolean hasDeliveredEvent(int position) {
+        return isConnected ? deliversEvents : usesShortConnections;
+    }
+
+    @Override
+    public boolean isConnected() {
+        return isConnected;
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.auth.Membership;
@@ -39,10 +38,8 @@ final class RoomUpdate {
     /** The rest of a page's timeline, in log order. */
     private final List<WholeChunk> chunks = new ArrayList<>();
 
-    /** Events that follow the timeline's range of the log: synthetic redactions, events that a lift made visible, and the user's removal. */
+    /** Events that follow the timeline's range of the log: synthetic redactions, and the user's removal. */
     private final List<RenderedEvent> trailingEvents = new ArrayList<>();
-
-    private final Set<String> liftedSenders = new HashSet<>();
 
     /** The state events in the page's range. */
     private final List<StateRow> stateRows = new ArrayList<>();
@@ -73,7 +70,7 @@ final class RoomUpdate {
         state = new StateUpdate(reader, options, heldEndPosition > 0);
     }
 
-    /** Reads the window below {@code endPosition} of a room that is new to the client. The order must be indexed. */
+    /** Reads the window below {@code endPosition} of a room that is new to the client. The order must be indexed, and no lift pending. */
     void readWindow(int endPosition) {
         int retractionCount =
                 reader.services().registry().searchRetractions(syncRoom).getCount();
@@ -90,7 +87,7 @@ final class RoomUpdate {
         if (range == null) {
             return false;
         }
-        cursor = new RoomCursor(since.position(), readRetractions(since, maxBytes), since.state());
+        cursor = new RoomCursor(since.position(), readRetractions(since, maxBytes, false), since.state());
         previousBatch = HistoryToken.fromLogPosition(since.position());
         Retractions retractions = reader.view().getRetractions();
         // After the window, the remaining retractions would be sent for the skipped events too.
@@ -129,7 +126,7 @@ final class RoomUpdate {
                     room.getEvent(timeline.getFirst().position()).getId(), true, endPosition);
         }
         isWindow = true;
-        limited = isShortened || !scan.isExhausted();
+        limited |= isShortened || !scan.isExhausted();
         state.addSkippedState(since, endPosition);
         addLazyMembers(since.state(), endPosition);
         state.rewindWindow(timeline);
@@ -145,7 +142,12 @@ final class RoomUpdate {
      */
     void readPage(RoomCursor since, int maxBytes, long deadlineNanos) {
         int startPosition = since.position();
-        int endPosition = Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
+        int retractionIndex = readRetractions(since, maxBytes, true);
+        Retractions retractions = reader.view().getRetractions();
+        // A cursor that passed a lifted event ahead of its retraction would get that event twice.
+        int endPosition = retractionIndex < retractions.getCount() || retractions.isLiftPending()
+                ? startPosition
+                : Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
         int position = startPosition;
         while (position < endPosition) {
             if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
@@ -165,7 +167,6 @@ final class RoomUpdate {
                 break;
             }
         }
-        int retractionIndex = readRetractions(since, maxBytes);
         previousBatch = HistoryToken.fromLogPosition(startPosition);
         state.addMissingState(since.state(), startPosition);
         IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
@@ -255,6 +256,7 @@ final class RoomUpdate {
 
     boolean isEmpty() {
         return !isWindow
+                && !limited
                 && !unreadChanged
                 && timeline.isEmpty()
                 && chunks.isEmpty()
@@ -367,25 +369,34 @@ final class RoomUpdate {
 
     private Set<String> collectSenders() {
         Set<String> senders = RenderedEvent.collectSenders(timeline);
-        senders.addAll(liftedSenders);
         chunks.forEach(chunk -> senders.addAll(chunk.getSenders()));
         return senders;
     }
 
-    /** Adds synthetic redactions or lifted events for the retractions that follow {@code since}, and returns the next index. */
-    private int readRetractions(RoomCursor since, int maxBytes) {
+    /**
+     * Applies the retractions that follow {@code since}, and returns the next index.
+     *
+     * @param addsLiftedEvents whether the timeline gets the events that a lift made visible, or is only limited
+     */
+    private int readRetractions(RoomCursor since, int maxBytes, boolean addsLiftedEvents) {
         Retractions retractions = reader.services().registry().searchRetractions(syncRoom);
         int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + MAX_PAGE_LENGTH);
         int index = since.retractionIndex();
         for (int usedBytes = 0; index < endIndex && usedBytes <= maxBytes; index++) {
             Retractions.Retraction retraction = retractions.getRetraction(index);
-            if (!retractions.isLift(retraction)) {
+            int position = retraction.targetPosition();
+            if (retraction.kind() == Retractions.Kind.REDACTION) {
                 usedBytes += RETRACTION_BYTES;
-                if (retraction.targetPosition() < getHeldEndPosition(since)) {
+                if (position < getHeldEndPosition(since)) {
                     addRetraction(retraction);
                 }
-            } else if (retraction.targetPosition() < since.position()) {
-                usedBytes += addLiftedEvent(retraction.targetPosition());
+            } else if (position < since.position() && reader.access().canSee(position)) {
+                if (retraction.kind() == Retractions.Kind.DELIVERY && addsLiftedEvents) {
+                    usedBytes += addLiftedEvent(position);
+                } else {
+                    // A client ignores an event whose ID it knows, so only a new timeline undoes a redaction.
+                    limited = true;
+                }
             }
         }
         return index;
@@ -393,14 +404,11 @@ final class RoomUpdate {
 
     /** Adds an event that the cursor passed while it was void, and returns the number of bytes that were read. */
     private int addLiftedEvent(int position) {
-        RenderedEvent event = reader.access().canSee(position)
-                ? reader.readEvent(reader.services().pageCache(), position)
-                : null;
+        RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
         if (event != null) {
             unreadChanged = true;
             if (options.showsInTimeline(room.getId(), event)) {
-                trailingEvents.add(event);
-                liftedSenders.add(room.getEvent(position).getSender());
+                timeline.add(event);
                 byteCount += event.json().length;
             }
         }

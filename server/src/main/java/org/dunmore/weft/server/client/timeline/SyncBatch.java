@@ -233,7 +233,8 @@ final class SyncBatch {
                 && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN);
         if ((!isNewJoin && !access.isJoined() && !isListedAsLeft) || reader.isForgotten()) {
             completeRoom(reader.getRoom(), null);
-        } else if (reader.view().getOrder().indexSlice()) {
+        } else if (reader.view().getOrder().indexSlice()
+                && !registry.searchRetractions(planned.room).isLiftPending()) {
             // After a new join, everything that follows it arrives in pages.
             startWindow(planned, reader, version, isNewJoin ? join.getPosition() + 1 : access.getEndPosition());
         } else if (since.changeNumber() == SyncToken.INITIAL_NUMBER) {

@@ -222,8 +222,8 @@ class AutoSealTest extends TwoServerRoom {
         creator.setMembership(room, bob, "ban");
         sendFromBob("concurrent");
         for (int eventCount = 1; eventCount < 5; eventCount++) {
-            answerWithoutChange(eventCount);
             sendUnexplainedEvents(UNEXPLAINED_ARRIVAL_COUNT - 1);
+            answerWithoutChange(eventCount);
         }
 
         assertThat(findSeal()).isNull();
@@ -317,8 +317,34 @@ class AutoSealTest extends TwoServerRoom {
     void sealsAfterEightArrivalsWithoutAnAnswer(boolean isBulk) {
         creator.setMembership(room, bob, "ban");
 
-        assertThat(measureSecondsUntilSeal(isBulk ? PADDED_TEXT : "small", 10, () -> {}))
+        assertThat(measureSecondsUntilSeal(isBulk ? PADDED_TEXT : "small", 10, this::ignoreRequest))
                 .isEqualTo(80);
+    }
+
+    @Test
+    void sealsAServerThatIsConnectedOnlyWhileItDelivers() {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal("small", 10, () -> {
+                    west.probes.getLast().isConnected = false;
+                    west.probes.getLast().usesShortConnections = true;
+                }))
+                .isEqualTo(600);
+    }
+
+    /** Bundles or other servers return lost events in many parts. */
+    @Test
+    void contradictionsThatOthersDeliverCauseOnlyAProvisionalSeal() {
+        creator.setMembership(room, bob, "ban");
+        sendFromBob("concurrent");
+        west.probes.getLast().deliversEvents = false;
+        sendContradictions(50);
+        assertThat(alice.readTexts(room)).hasSize(1 + CONTRADICTION_COUNT);
+        west.advanceSeconds(31);
+        assertThat(alice.readTexts(room)).hasSize(51);
+
+        sendContradictions(CONTRADICTION_COUNT - 1);
+        assertThat(alice.readTexts(room)).hasSize(50 + CONTRADICTION_COUNT);
     }
 
     @ParameterizedTest
@@ -357,9 +383,10 @@ class AutoSealTest extends TwoServerRoom {
     void progressBeyondTheLogAtTheFirstSuspicionExplainsNothing() {
         creator.setMembership(room, bob, "ban");
         int roomLength = west.getRoom(room).getLength();
-        AtomicInteger foreignEventCount = new AtomicInteger();
+        AtomicInteger receivedEventCount = new AtomicInteger();
 
-        assertThat(measureSecondsUntilSeal("small", 10, () -> answerWithoutChange(foreignEventCount.incrementAndGet())))
+        assertThat(measureSecondsUntilSeal(
+                        "small", 10, () -> answerWithoutChange(receivedEventCount.incrementAndGet())))
                 .isBetween(600, 620 + 10 * roomLength);
     }
 
@@ -377,7 +404,7 @@ class AutoSealTest extends TwoServerRoom {
     @ValueSource(ints = {0, 2, 3})
     void messagesThatALiftShowsReachSyncOnce(int skippedCount) {
         creator.setMembership(room, bob, "ban");
-        measureSecondsUntilSeal("shown", 10, () -> {});
+        measureSecondsUntilSeal("shown", 10, this::ignoreRequest);
         List<String> texts = List.of("first", "second", "third");
         texts.subList(0, skippedCount).forEach(this::sendFromBob);
         String token = alice.get("/sync").body().path("next_batch").stringValue();
@@ -463,10 +490,9 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a lift sends each event that its seal covered, also where it was never hidden")
     void liftRepeatsNoMessageThatWasNeverVoidOnTheReadersServer() {
         creator.setMembership(room, bob, "ban");
-        measureSecondsUntilSeal("shown", 10, () -> {});
+        measureSecondsUntilSeal("shown", 10, this::ignoreRequest);
         sendFromBob("delayed");
         String token = carol.get("/sync").body().path("next_batch").stringValue();
         settleOffer();
@@ -481,10 +507,9 @@ class AutoSealTest extends TwoServerRoom {
 
     /** A client ignores a known event ID, so only a limited timeline undoes a redaction that it has applied. */
     @Test
-    @ExpectedToFail("a lift sends the event again under an ID that the client has redacted")
     void liftResetsTheTimelineOfAClientThatReceivedARedaction() {
         creator.setMembership(room, bob, "ban");
-        measureSecondsUntilSeal("shown", 10, () -> {});
+        measureSecondsUntilSeal("shown", 10, this::ignoreRequest);
         sendFromBob("delayed");
         String token = carol.get("/sync").body().path("next_batch").stringValue();
         east.pullFrom(west, room);
@@ -543,9 +568,13 @@ class AutoSealTest extends TwoServerRoom {
         return seconds;
     }
 
-    private void answerWithoutChange(int foreignEventCount) {
+    private void answerWithoutChange(int receivedEventCount) {
         west.probes.getLast().holdings =
-                new OriginProbe.Holdings(connectionId, east.getRoom(room).getTipIds(), foreignEventCount);
+                new OriginProbe.Holdings(connectionId, east.getRoom(room).getTipIds(), receivedEventCount);
+    }
+
+    private void ignoreRequest() {
+        west.probes.getLast().hasIgnoredRequest = true;
     }
 
     private void answerWithMissingHead() {
