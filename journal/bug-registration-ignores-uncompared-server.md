@@ -10,5 +10,4 @@ Found by the tester of the recovery fixes. The stranger then read that user's pr
 
 **Cost.** Beside a dead server, self-registration is closed for up to 7 days after a restore or wipe, or until that server's key is revoked.
 
-**Still open.** A wiped server that reaches nobody does not know of its loss, and looks like a new one, which must register users (`RegistrationTest.accountOfAWipedServerGetsNoRoomOfAnEarlierHolder`, expected to fail).
-Locking a self-registered account when earlier events of its ID return would close that. It has not been tried.
+A wiped server that reaches nobody does not know of its loss: see [bug-wiped-server-registers-lost-user.md](bug-wiped-server-registers-lost-user.md).

@@ -34,22 +34,13 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 
 | Bug | Test | Result |
 |---|---|---|
-| A truncated log without `CONFIRMED` | `LogDamageTest.truncatedLogFailsVerificationWithoutTheCommitMarker` | Half of the log is gone, and verification passes |
 | An automatic seal of an honest user | `HonestSealFaultTest.slowReturnOfOwnLostEventsVoidsNothing` | A restored server fetches its own lost events for about 25 minutes, and its muted user posts meanwhile. `EvasionEvidence.recordHoldings` counts only other origins' events as progress; with those in the backlog the same run passes. Found by seed 42 of `randomFaultsVoidNothing`, which also needs sends on a full disk that a real server refuses |
-| A retry after a restore | `LostTransactionTagTest` | 744 of 1,000 transactions of a split have no tag, although the restore follows the heal |
-| A wiped server whose only join resolution dropped | `UnreportedRoomTest.wipedServerRecoversARoomInWhichResolutionDroppedItsJoin` | The room is not back after 60 s |
-| [A wiped server without seeds](room-recovery.md#remaining-weaknesses) | `UnreportedRoomTest.wipedServerWithoutSeedsAnswersOnlyWithItsRooms` | It answers without its room if the other member is metered. An unmetered one dialed in time |
-| A withholding neighbor and a slow honest member | `WithheldRoomTest.restoredRoomWaitsForALargePackOfAnHonestMember` | The room answers before its 8,000 lost events are back |
 | Any server can replace an invite | `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt` | Only the forged invite is listed |
 | A revoked key signs valid events | `UntrustedClaimTest.relayDeliversNoEventThatAKeySignedAfterItsRevocation` | A server that holds the revocation accepts the event from a relay |
 | Descriptors choose dial targets | `UntrustedClaimTest.descriptorOfARemoteServerCausesNoDialToLoopback` | The node asks for dials to a loopback address. A fix in the transport would need a test there |
 | Erased text on a server that has left | `ErasureTest.serverThatHasLeftErasesATextThatIsRedactedLater` | It keeps the text |
 | The holder count just after a cut | `HolderCountTest.countJustAfterACutIncludesTheWholeSide` | 3 of the 6 reachable holders |
 | Unread counts | `ClientDeviationTest.noticeIsNoNotification`, `mentionIsAHighlight` | A notice counts, and a mention is no highlight |
-
-## Gaps of the checker
-
-It permits a wiped server's 503 without a time limit (45800fd): `clients.test.js`, "a wiped server is catching up after an hour", a `todo` test.
 
 ## Not reproduced
 

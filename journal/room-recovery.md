@@ -47,7 +47,4 @@ In the simulator, over 10 Mbit/s and 600 ms, a wipe took 15.6 s and a restore 14
 ## Remaining weaknesses
 
 A hostile member that streams valid events into an uncompared room can use up the whole 60 s of waiting, once for each start after a suspected loss.
-A wiped server with no seeds cannot tell itself from a new one until a peer dials it, and answers after 1.5 s.
-The checker's allowance for 503 has no time limit, so only the convergence checks find a room that returns late. A leave at any time, even after the send, excuses it.
-With a withholding parent in the same site and an honest member behind 256 kbit/s, 8,000 events written in one batch took 41 s in the simulator.
-Two trials at the honest member ended inside its first pack, and the room accepted sends after 11 s without those events.
+A wiped server with no seeds cannot tell itself from a new one until a peer dials it, and answers after 1.5 s ([why](unavoidable-limits.md#a-wiped-server-without-seeds)).

@@ -29,6 +29,10 @@ import { overlapsAny } from "./run.js";
 /** @typedef {{event: RoomEvent, sentMs: number, completedMs: number}} Confirmation */
 
 const CATCHING_UP_ERROR = /status 503: .*"ORG\.DUNMORE\.WEFT_CATCHING_UP"/;
+// The limits of docs/recovery.md.
+const RECOVERY_WAIT_MS = 60_000;
+const RECOVERY_WAIT_MS_PER_ROOM = 200;
+const UNCOMPARED_SERVER_TIMEOUT_MS = 7 * 24 * 3_600_000;
 
 /** @param {Send} send @param {RoomEvent} event */
 function matchesSend(send, event) {
@@ -60,6 +64,18 @@ function isRefusalPossible(room, { sender, type }) {
     if (rules.getUserLevel(content, sender) < (content.events?.[type] ?? content.events_default ?? 0)) return true;
   }
   return !hasJoined;
+}
+
+/** Whether a user of the server has joined the room, and no event ends that. @param {Room} room @param {string} serverName */
+function hasPermanentMember(room, serverName) {
+  const joinedUserIds = new Set();
+  const removedUserIds = new Set();
+  for (const { type, stateKey, content } of room.stateGraph.table.events.slice(1)) {
+    if (type !== MEMBER || getServerName(String(stateKey)) !== serverName) continue;
+    if (content.membership === "join") joinedUserIds.add(stateKey);
+    if (content.membership === "leave" || content.membership === "ban") removedUserIds.add(stateKey);
+  }
+  return [...joinedUserIds].some((userId) => !removedUserIds.has(userId));
 }
 
 class SendChecker {
@@ -114,7 +130,11 @@ class SendChecker {
 
   /** @param {Send} send */
   #checkFailed(send) {
-    if (CATCHING_UP_ERROR.test(send.error ?? "") && this.#mayLackJoinAfterLoss(send)) {
+    if (
+      CATCHING_UP_ERROR.test(send.error ?? "") &&
+      this.#mayLackJoinAfterLoss(send) &&
+      !this.#isRecoveryOverdue(send)
+    ) {
       this.context.report.addCount("sends_catching_up");
     } else this.#addViolation("send_failed", send, `failed while its server was running: ${send.error}`);
   }
@@ -142,6 +162,33 @@ class SendChecker {
           ({ type, stateKey, content }) => type === MEMBER && stateKey === send.sender && content.membership !== "join",
         )
     );
+  }
+
+  /**
+   * Whether the server has had the time to get the room from an honest member, if that must make `send` succeed, or else
+   * to compare every server.
+   * @param {Send} send
+   */
+  #isRecoveryOverdue(send) {
+    const { run, rooms, lostStateKeys } = this.context;
+    const server = run.servers[send.server];
+    const period = {
+      startMs: Math.max(...this.#listEarlierLosses(send).map((loss) => loss.endMs)),
+      endMs: send.sent_ms,
+    };
+    const roomCount = run.rooms.filter(({ servers }) => servers.includes(send.server)).length;
+    const limitMs = RECOVERY_WAIT_MS + RECOVERY_WAIT_MS_PER_ROOM * roomCount;
+    if (period.endMs - period.startMs < limitMs || overlapsAny(run.awaits, send.sent_ms, send.completed_ms))
+      return false;
+    if (run.hasContact([server], period, UNCOMPARED_SERVER_TIMEOUT_MS)) return true;
+    if (run.servers.every(({ isHonest }) => isHonest) && run.hasContact(run.servers, period, limitMs)) return true;
+    const room = rooms[send.room];
+    if (!run.isConverged || lostStateKeys.has(`${MEMBER} ${send.sender}`) || isRefusalPossible(room, send))
+      return false;
+    return run.rooms[send.room].servers
+      .map((index) => run.servers[index])
+      .filter((member) => member.isHonest && member.diskLosses.length === 0 && hasPermanentMember(room, member.name))
+      .some((member) => run.hasContact([server, member], period, limitMs));
   }
 
   /** @param {Send} send */

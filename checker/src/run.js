@@ -54,6 +54,10 @@ export class Run {
         ? json.final_groups[room]
         : [],
     );
+    /** From a cut or block to the next heal. @type {Interval[]} */
+    this.splits = [];
+    /** The awaits, whose duration the runner judges by the rates of the links. @type {Interval[]} */
+    this.awaits = [];
     this.#readFaults(json.steps);
     this.hasLocalDiskLoss = this.servers.some((server) => server.isLocal && server.diskLosses.length > 0);
   }
@@ -62,6 +66,20 @@ export class Run {
   mayLoseEventsOf(sender) {
     const origin = this.serversByName.get(getServerName(String(sender)));
     return origin !== undefined && (!origin.isHonest || origin.diskLosses.length > 0);
+  }
+
+  /**
+   * Whether all of `servers` ran without a split for `durationMs` on end, at some time within `period`.
+   * @param {Server[]} servers @param {Interval} period @param {number} durationMs
+   */
+  hasContact(servers, period, durationMs) {
+    const faults = [...this.splits, ...servers.flatMap((server) => server.outages)];
+    return [period.startMs, ...faults.map((fault) => fault.endMs + 1)].some(
+      (startMs) =>
+        startMs >= period.startMs &&
+        startMs + durationMs <= period.endMs &&
+        !overlapsAny(faults, startMs, startMs + durationMs),
+    );
   }
 
   /** The path of one of this host's record files. @param {string} name */
@@ -86,6 +104,9 @@ export class Run {
     for (const { step, start_ms: stepStartMs, end_ms: stepEndMs } of steps) {
       const startMs = stepStartMs - this.clockErrorMs;
       const endMs = stepEndMs + this.clockErrorMs;
+      if (["cut", "block"].includes(step.do)) this.splits.push({ startMs, endMs: Infinity });
+      if (step.do === "heal") for (const split of this.splits) split.endMs = Math.min(split.endMs, endMs);
+      if (step.do === "await_convergence") this.awaits.push({ startMs, endMs });
       for (const index of step.servers === undefined ? [] : parseIndexRanges(step.servers)) {
         const { outages, diskLosses } = this.servers[index];
         const openOutage = outages.find((outage) => outage.endMs === Infinity);

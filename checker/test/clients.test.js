@@ -124,14 +124,40 @@ for (const [name, expectedChecks, actions, fields] of [
     addSteps(record, 1, 8500, actions);
   });
 }
-test("send_failed: a wiped server is catching up after an hour", { todo: "the allowance has no limit" }, async () => {
-  const { record } = createSplitRecord();
-  const send = { ...record.sends[3], sent_ms: 3_609_500, completed_ms: 3_619_500 };
-  makeUnconfirmed(send);
-  record.sends.push({ ...send, error: CATCHING_UP });
-  addSteps(record, 1, 8500, WIPE);
-  await assertFailedChecks(record, ["send_failed"]);
-});
+const HOUR_MS = 3_600_000;
+const addStep = (record, action, startMs, endMs = startMs) =>
+  record.run.steps.push({ step: { do: action }, start_ms: startMs, end_ms: endMs });
+const makeHostile = (record, ...indexes) =>
+  indexes.forEach((index) => (record.run.servers[index].behavior = "withhold"));
+for (const [name, isViolation, delayMs, editRecord] of [
+  ["after 59 s", false, 59_000, () => {}],
+  ["after 61 s", true, 61_000, () => {}],
+  ["after an hour", true, HOUR_MS, () => {}],
+  ["after an hour of a split", false, HOUR_MS, (record) => addStep(record, "cut", 8000)],
+  ...[59_000, 61_000].map((sinceHealMs) => [
+    `${sinceHealMs} ms after a heal`,
+    sinceHealMs > 60_000,
+    HOUR_MS,
+    (record) => {
+      addStep(record, "block", 8000);
+      addStep(record, "heal", 8750 + HOUR_MS - sinceHealMs);
+    },
+  ]),
+  ["during an await", false, HOUR_MS, (record) => addStep(record, "await_convergence", 9000, 2 * HOUR_MS)],
+  ["beside a hostile and an honest member", true, HOUR_MS, (record) => makeHostile(record, 2)],
+  ["beside only hostile members", false, HOUR_MS, (record) => makeHostile(record, 0, 2)],
+  ["beside only hostile members after 8 days", true, 8 * 24 * HOUR_MS, (record) => makeHostile(record, 0, 2)],
+]) {
+  test(`send_failed: a wiped server is catching up ${name}`, async () => {
+    const { record } = createSplitRecord();
+    const send = { ...record.sends[3], sent_ms: 8750 + delayMs, completed_ms: 18_750 + delayMs };
+    makeUnconfirmed(send);
+    record.sends.push({ ...send, error: CATCHING_UP });
+    addSteps(record, 1, 8500, WIPE);
+    editRecord(record);
+    await assertFailedChecks(record, isViolation ? ["send_failed"] : []);
+  });
+}
 testRecord("a member's message is refused", ["send_refused"], ({ record }) => {
   record.sends.push({ ...record.sends[3], outcome: "refused" });
 });

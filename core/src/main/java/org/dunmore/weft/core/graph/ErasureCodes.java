@@ -1,10 +1,14 @@
 package org.dunmore.weft.core.graph;
 
 import java.util.Base64;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 
@@ -12,7 +16,7 @@ import org.dunmore.weft.core.store.Table;
  * The erasures without a proof that this server's operator accepts from peers (docs/erasure.md).
  *
  * <p>A code is the event's ID. If the ID does not cover the event's remnant, a dot and the remnant's hash follow, so
- * that a relay cannot choose it.
+ * that a relay cannot choose it. The code of an event that this server's operator has erased is stored with its room ID.
  */
 public final class ErasureCodes {
     private static final Pattern CODE = Pattern.compile("\\$[\\w-]{43}(\\.[\\w-]{43})?");
@@ -42,9 +46,33 @@ public final class ErasureCodes {
             throw new MalformedDataException(
                     "an erasure code is an event ID, optionally followed by a dot and 43 characters");
         }
-        EventId eventId = EventId.parse(code.split("\\.", 2)[0]);
-        store.put(createKey(code), new byte[0]);
+        EventId eventId = parseEventId(code);
+        if (!isAccepted(code)) {
+            store.put(createKey(code), new byte[0]);
+        }
         return eventId;
+    }
+
+    /** Records that the operator has erased {@code erasedEvent}, and accepts its code. */
+    public void recordErasure(RoomId roomId, StoredEvent erasedEvent) {
+        ByteWriter value = new ByteWriter();
+        roomId.write(value);
+        store.put(createKey(createCode(erasedEvent)), value.toByteArray());
+    }
+
+    /** Visits the events of {@link #recordErasure}. */
+    public void forEachErasure(BiConsumer<RoomId, EventId> visitor) {
+        store.scanPrefix(Table.ERASURE_CODES.createKey(), (key, value) -> {
+            if (value.length > 0) {
+                String code = new ByteReader(key, 1, key.length).readTrustedString();
+                visitor.accept(RoomId.read(new ByteReader(value)), parseEventId(code));
+            }
+            return true;
+        });
+    }
+
+    private static EventId parseEventId(String code) {
+        return EventId.parse(code.split("\\.", 2)[0]);
     }
 
     boolean isAccepted(String code) {

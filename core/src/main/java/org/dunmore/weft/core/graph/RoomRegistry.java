@@ -55,6 +55,7 @@ public final class RoomRegistry {
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
     private int nextRoomNumber;
+    private boolean appendingOwnEvent;
 
     /** Loads the rooms in {@code store}. {@code wallClock} gives the timestamps of this server's events. */
     public RoomRegistry(KeyValueStore store, ServerIdentity identity, LongSupplier wallClock) {
@@ -116,6 +117,15 @@ public final class RoomRegistry {
     /** Registers a callback for each new accepted event of {@code type}, which runs before the append listeners. */
     public void addTypeListener(String type, BiConsumer<Room, StoredEvent> listener) {
         typeListeners.merge(type, listener, BiConsumer::andThen);
+    }
+
+    /** Like {@link #addTypeListener}, but only for imported events with a local sender, which a data loss had removed. */
+    public void addReturnedEventListener(String type, BiConsumer<Room, StoredEvent> listener) {
+        addTypeListener(type, (room, event) -> {
+            if (!appendingOwnEvent && Identifiers.isUserOfServer(event.getSender(), getServerName())) {
+                listener.accept(room, event);
+            }
+        });
     }
 
     /** Sets the callback for each new accepted event that may contain an {@code mxc} URI. */
@@ -357,20 +367,24 @@ public final class RoomRegistry {
                 event.origin(), event.sequence(), references, event.timestamp(), event.body(), signature);
         int frontierAfter =
                 event.body().isState() ? room.getStateGraph().addStateEvent(frontier, event, position) : frontier;
-        appendRows(
-                room,
-                List.of(new NewRow(
-                        new IdTable(List.of(event.id()), 1),
-                        0,
-                        entry,
-                        parentPositions,
-                        identity.certificate(),
-                        room.getStateGraph().findUser(event.body().sender()),
-                        true,
-                        FlatContent.isFlat(entry.packedBody()),
-                        frontier,
-                        frontierAfter,
-                        NewRow.NO_BLOCK)));
+        NewRow row = new NewRow(
+                new IdTable(List.of(event.id()), 1),
+                0,
+                entry,
+                parentPositions,
+                identity.certificate(),
+                room.getStateGraph().findUser(event.body().sender()),
+                true,
+                FlatContent.isFlat(entry.packedBody()),
+                frontier,
+                frontierAfter,
+                NewRow.NO_BLOCK);
+        appendingOwnEvent = true;
+        try {
+            appendRows(room, List.of(row));
+        } finally {
+            appendingOwnEvent = false;
+        }
         StoredEvent stored = room.getEvent(position);
         room.authoredBranch = room.getChains().getBranch(stored.getBranchIndex());
         return stored;

@@ -125,6 +125,34 @@ public final class RoomServers {
                 .distinct();
     }
 
+    /** Returns the branch with the last event of {@code serverName} under any of its keys. */
+    public @Nullable Branch findLatestBranch(String serverName) {
+        return room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(serverName))
+                .map(Origin::getLatestBranch)
+                .max(Comparator.comparingInt(Branch::getHeadPosition))
+                .orElse(null);
+    }
+
+    /**
+     * Returns the position of the last event of {@code serverName} if a joined user wrote it and the current state has
+     * neither a join of that server nor the end of one, because resolution has dropped them. Otherwise returns -1.
+     */
+    public int findLastPositionOfDroppedServer(String serverName) {
+        Branch branch = isJoined(serverName) ? null : findLatestBranch(serverName);
+        if (branch == null || findRemovalPosition(serverName) >= 0) {
+            return -1;
+        }
+        StoredEvent head = room.getEvent(branch.getHeadPosition());
+        return head.isAccepted()
+                        && !head.isMerge()
+                        && Stream.of(head.getFrontierBefore(), head.getFrontierAfter())
+                                .anyMatch(frontier ->
+                                        room.getState(frontier).getMembership(head.getSender()) == Membership.JOIN)
+                ? head.getPosition()
+                : -1;
+    }
+
     /** Returns whether {@code serverName} is not joined, and a user of it is banned or its last join was ended by a kick. */
     public boolean isKickedOrBanned(String serverName) {
         if (isJoined(serverName)) {

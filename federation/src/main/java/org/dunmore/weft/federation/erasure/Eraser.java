@@ -98,6 +98,7 @@ public final class Eraser {
         });
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
+        new OperatorErasures(context.rooms(), jobs).startErasing();
         proofRecovery = new ProofRecovery(context, gateway.getRecovery(), outbox, topLevelServers, republisher);
         proofRecovery.startRecovery();
         queueEarlierRedactions();

@@ -67,6 +67,7 @@ public final class Peer {
     private boolean relayed;
     private int distanceClass = -1;
     private long deliveredEventCount;
+    private long packChunkBytes;
     private long penaltyEndMillis = Scheduler.DISTANT_PAST;
     private final String name;
     private final long nameHash;
@@ -234,6 +235,15 @@ public final class Peer {
     /** Returns how many events, in all rooms, this peer was the first to deliver since the start. */
     public long getDeliveredEventCount() {
         return deliveredEventCount;
+    }
+
+    /** Returns how many bytes of large packs, in all rooms, this peer has sent on request since the start. */
+    public long getPackChunkBytes() {
+        return packChunkBytes;
+    }
+
+    public void recordPackChunk(int byteCount) {
+        packChunkBytes += byteCount;
     }
 
     public void recordDeliveredEvents(int eventCount) {

@@ -162,7 +162,10 @@ final class ReadRights {
     int[] listRemovalPositions(String serverName, int unknownRemovalPosition) {
         return IntStream.concat(
                         room.getServers().streamRemovalPositions(serverName),
-                        IntStream.of(grantedPositions.getOrDefault(serverName, -1), unknownRemovalPosition))
+                        IntStream.of(
+                                grantedPositions.getOrDefault(serverName, -1),
+                                unknownRemovalPosition,
+                                room.getServers().findLastPositionOfDroppedServer(serverName)))
                 .filter(position -> position >= 0)
                 .distinct()
                 .sorted()

@@ -217,6 +217,7 @@ public final class Subscription implements InboundStream.Listener {
         }
         long now = local.getNow();
         source.recordChunk(now);
+        peer.recordPackChunk(chunk.bytes().length);
         if (stream.judge.judgeChunk(chunk.bytes().length, listener.getRivalRate(stream, now))) {
             yieldStream();
             return false;

@@ -35,6 +35,9 @@ final class PeerComparison {
     private static final long MILLIS_PER_ROOM = 500;
     private static final long MILLIS_PER_EVENT = 5;
 
+    /** A pack yields its events only at its end. Until then its bytes count, so that 32 kbit/s keep a deadline open. */
+    private static final long PACK_BYTES_PER_MILLI = 4;
+
     private static final int LOOKUP_COST = 100;
     private static final int PROOF_COST = 500;
 
@@ -88,6 +91,7 @@ final class PeerComparison {
     private final ProgressDeadline deadline;
 
     private long creditedEventCount;
+    private long creditedPackBytes;
     private boolean awaited = true;
 
     PeerComparison(
@@ -102,6 +106,7 @@ final class PeerComparison {
         this.completeness = completeness;
         this.peer = peer;
         deadline = new ProgressDeadline(context.scheduler());
+        creditedPackBytes = peer.getPackChunkBytes();
         requestMillis = context.scheduler().getNow();
     }
 
@@ -179,6 +184,7 @@ final class PeerComparison {
     /** Removes the differences that have been fetched, applies the timeout, and requests the next page if it is due. */
     void advanceComparison(long now) {
         differences.values().removeIf(this::checkDifference);
+        creditPackBytes(now);
         boolean stalled = isStalled();
         if (stalled && !uncomparedPeers.containsPeer(peer)) {
             // The room's ordinary replication fetches the rest, and RoomCompleteness keeps what is proven to be
@@ -338,6 +344,21 @@ final class PeerComparison {
         if (creditedRoomIds.add(roomId)) {
             deadline.addMillis(MILLIS_PER_ROOM);
             connection.grantRoomAllowance(1);
+        }
+    }
+
+    /** Unverified bytes postpone only the rooms in which this peer has proven a loss that is not yet repaired. */
+    private void creditPackBytes(long now) {
+        long earnedMillis = (peer.getPackChunkBytes() - creditedPackBytes) / PACK_BYTES_PER_MILLI;
+        if (earnedMillis == 0) {
+            return;
+        }
+        creditedPackBytes = peer.getPackChunkBytes();
+        for (Difference difference : differences.values()) {
+            if (difference.proven && completeness.isIncomplete(difference.listed.roomId())) {
+                difference.deadline.addMillis(earnedMillis);
+                difference.progressMillis = now;
+            }
         }
     }
 

@@ -26,6 +26,9 @@ public interface RecoveryGate {
 
     RecoveryStatus getStatus();
 
+    /** Returns whether the disk knew no other server at the start, and shows no sign of a loss. It is then new or wiped. */
+    boolean hasStartedAsNew();
+
     /** Records a client's event. Its room stays ready from then on, as in any split. */
     void recordAuthoredEvent(Room room, StoredEvent event);
 

@@ -12,7 +12,6 @@ import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.admission.TokenBucket;
@@ -23,7 +22,6 @@ import org.dunmore.weft.federation.wire.Message.ListedRoom;
 import org.dunmore.weft.federation.wire.Message.RoomList;
 import org.dunmore.weft.federation.wire.Message.RoomListRequest;
 import org.dunmore.weft.federation.wire.Message.RoomProof;
-import org.jspecify.annotations.Nullable;
 
 /** Answers a peer that has just started: lists the rooms in which it wrote, and proves each on request. */
 final class RoomLister {
@@ -62,7 +60,7 @@ final class RoomLister {
                 break;
             }
             cost += 1 + room.getChains().getOrigins().size() / 50;
-            Branch branch = findLatestBranch(room, peerName);
+            Branch branch = room.getServers().findLatestBranch(peerName);
             if (branch == null) {
                 continue;
             }
@@ -74,6 +72,9 @@ final class RoomLister {
                 if (position >= 0) {
                     entries.add(new ListedRoom(
                             room.getId(), null, List.of(room.getEvent(position).getId())));
+                } else if (room.getServers().findLastPositionOfDroppedServer(peerName) >= 0) {
+                    // Once the peer holds its own events, its announcement shows what has dropped its join.
+                    entries.add(new ListedRoom(room.getId(), branch.getHeadId(), List.of()));
                 }
             }
         }
@@ -87,7 +88,7 @@ final class RoomLister {
         Room room = context.rooms().findRoom(roomId);
         Branch branch = room == null
                 ? null
-                : findLatestBranch(room, connection.getPeer().getName());
+                : room.getServers().findLatestBranch(connection.getPeer().getName());
         if (room == null || branch == null) {
             return ENTRY_COST;
         }
@@ -116,14 +117,5 @@ final class RoomLister {
                 .limit(ListedRoom.MAX_TIPS)
                 .map(Branch::getHeadId)
                 .toList();
-    }
-
-    /** Returns the branch with the last event of {@code serverName} under any of its keys. */
-    private static @Nullable Branch findLatestBranch(Room room, String serverName) {
-        return room.getChains().getOrigins().stream()
-                .filter(origin -> origin.getCertificate().name().equals(serverName))
-                .map(Origin::getLatestBranch)
-                .max(Comparator.comparingInt(Branch::getHeadPosition))
-                .orElse(null);
     }
 }

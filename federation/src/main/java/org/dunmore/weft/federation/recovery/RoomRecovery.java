@@ -240,6 +240,11 @@ public final class RoomRecovery implements RecoveryGate {
                 uncomparedPeers.streamPeers().map(Peer::getName).sorted().toList());
     }
 
+    @Override
+    public boolean hasStartedAsNew() {
+        return startedWithoutPeers && !lossSuspected;
+    }
+
     /** Returns the number that a bundle must repeat to show that it was written after the loss, or null if none is needed. */
     public @Nullable Long findLossId() {
         return uncomparedPeers.findLossId();

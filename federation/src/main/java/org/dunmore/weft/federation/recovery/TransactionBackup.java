@@ -1,11 +1,13 @@
 package org.dunmore.weft.federation.recovery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +41,14 @@ final class TransactionBackup {
 
     private static final int BURST_TAG_COUNT = 4096;
 
-    /** How many of the newest tags wait while no member is connected or the rate is exceeded. */
+    /** How many of the newest tags leave at once when a member connects or the rate permits. */
     private static final int MAX_WAITING_TAGS = 256;
+
+    /** Half of what a holder keeps, so that these older tags displace none of the newest there. */
+    private static final int MAX_BACKLOG_TAGS = 4096;
+
+    /** The backlog takes 4 kbit/s, and only of a link that is not busy. */
+    private static final int BACKLOG_TAGS_PER_RETRY = 32;
 
     private static final int NEAR_HOLDER_COUNT = 2;
     private static final long RETRY_MILLIS = 1000;
@@ -55,6 +63,7 @@ final class TransactionBackup {
     private final NodeContext context;
     private final TagArchive archive;
     private final Alarm retryAlarm;
+    private final Alarm backlogAlarm;
     private final byte[] secret;
     private final TokenBucket budget = new TokenBucket(TAGS_PER_SECOND, BURST_TAG_COUNT);
     private final ArrayDeque<Tag> waitingTags = new ArrayDeque<>();
@@ -62,9 +71,12 @@ final class TransactionBackup {
     /** The newest {@link #MAX_WAITING_TAGS} of rooms without another member. A server that joins one takes its events. */
     private final ArrayDeque<Tag> unsharedTags = new ArrayDeque<>();
 
+    /** The tags that newer ones have displaced from the two queues above. */
+    private final ArrayDeque<Tag> backlogTags = new ArrayDeque<>();
+
     private final List<Connection> connections = new ArrayList<>();
 
-    /** The newest {@link #MAX_WAITING_TAGS} of each connection. */
+    /** The tags of each connection that may not have arrived, at most {@link #MAX_BACKLOG_TAGS}. */
     private final Map<Connection, ArrayDeque<SentTag>> sentTags = new LinkedHashMap<>();
 
     private boolean sendScheduled;
@@ -74,6 +86,7 @@ final class TransactionBackup {
         this.context = context;
         archive = new TagArchive(context.store());
         retryAlarm = new Alarm(context.scheduler(), this::sendWaitingTags);
+        backlogAlarm = new Alarm(context.scheduler(), this::sendBacklogTags);
         context.rooms().addTypeListener(EventTypes.MEMBER, (room, _) -> requeueUnsharedTags(room));
         // Ed25519 is deterministic, so the secret survives with the key file.
         secret = Sha256.hash(context.identity().signingKey().sign("weft transaction tag secret".getBytes(UTF_8)));
@@ -88,9 +101,7 @@ final class TransactionBackup {
         ByteBuffer hash = hashWithSecret(transaction);
         long maskedEvent = abbreviateEvent(event) ^ hash.getLong(Long.BYTES);
         waitingTags.add(new Tag(room, hash.getLong(0) ^ getKeyMask(maskedEvent), maskedEvent));
-        if (waitingTags.size() > BURST_TAG_COUNT) {
-            waitingTags.remove();
-        }
+        moveExcessToBacklog(waitingTags, BURST_TAG_COUNT);
         if (!sendScheduled) {
             sendScheduled = true;
             context.scheduler().runAfterSync(() -> {
@@ -133,6 +144,7 @@ final class TransactionBackup {
         connections.removeIf(other -> !other.isOpen());
         connections.add(connection);
         sendWaitingTags();
+        scheduleBacklog();
     }
 
     /** Returns the cost. The caller must drop a {@code RETURN} that it did not request. */
@@ -171,30 +183,67 @@ final class TransactionBackup {
             retryAlarm.wakeAfter(RETRY_MILLIS);
         } else {
             Map<Room, List<Connection>> holders = new HashMap<>();
-            Map<Connection, ByteWriter> batches = new LinkedHashMap<>();
-            int previousCount = waitingTags.size();
+            List<Tag> tags = new ArrayList<>();
             waitingTags.removeIf(tag -> {
-                List<Connection> targets = holders.computeIfAbsent(tag.room, this::selectHolders);
-                targets.forEach(
-                        target -> batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
-                                .writeLong(tag.maskedKey)
-                                .writeLong(tag.maskedEvent));
-                targets.forEach(target ->
-                        addBounded(sentTags.computeIfAbsent(target, _ -> new ArrayDeque<>()), new SentTag(tag, now)));
-                boolean unshared = targets.isEmpty()
-                        && tag.room.getServers().getJoinedServers().size() <= 1;
-                if (unshared) {
-                    addBounded(unsharedTags, tag);
+                if (!holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty()) {
+                    return tags.add(tag);
                 }
-                return unshared || !targets.isEmpty();
+                return tag.room.getServers().getJoinedServers().size() <= 1 && unsharedTags.add(tag);
             });
-            budget.spendTokens(now, previousCount - waitingTags.size());
-            batches.forEach(
-                    (target, batch) -> target.sendMessage(new TransactionTags(TagAction.STORE, batch.toByteArray())));
+            sendTags(tags, holders);
         }
-        while (waitingTags.size() > MAX_WAITING_TAGS) {
-            waitingTags.remove();
+        moveExcessToBacklog(unsharedTags, MAX_WAITING_TAGS);
+        moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
+    }
+
+    /** Sends the newest first, since clients retry those. Pauses while no tag has a holder. */
+    private void sendBacklogTags() {
+        Map<Room, List<Connection>> holders = new HashMap<>();
+        List<Tag> tags = new ArrayList<>();
+        int maxCount = budget.isHalfEmpty(context.scheduler().getNow()) ? 0 : BACKLOG_TAGS_PER_RETRY;
+        Iterator<Tag> iterator = backlogTags.descendingIterator();
+        while (iterator.hasNext() && tags.size() < maxCount) {
+            Tag tag = iterator.next();
+            List<Connection> targets = holders.computeIfAbsent(tag.room, this::selectHolders);
+            if (!targets.isEmpty() && targets.stream().noneMatch(TransactionBackup::isBusy)) {
+                tags.add(tag);
+                iterator.remove();
+            }
         }
+        sendTags(tags, holders);
+        if (maxCount == 0 || holders.values().stream().anyMatch(targets -> !targets.isEmpty())) {
+            scheduleBacklog();
+        }
+    }
+
+    private static boolean isBusy(Connection connection) {
+        return connection.isChunking()
+                || connection.isOverdue()
+                || connection.getPeer().isPathSaturated();
+    }
+
+    private void sendTags(List<Tag> tags, Map<Room, List<Connection>> holders) {
+        long now = context.scheduler().getNow();
+        Map<Connection, ByteWriter> batches = new LinkedHashMap<>();
+        for (Tag tag : tags) {
+            for (Connection target : requireNonNull(holders.get(tag.room))) {
+                batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
+                        .writeLong(tag.maskedKey)
+                        .writeLong(tag.maskedEvent);
+                ArrayDeque<SentTag> sent = sentTags.computeIfAbsent(target, _ -> new ArrayDeque<>());
+                while (sent.size() >= MAX_BACKLOG_TAGS || (!sent.isEmpty() && isDelivered(sent.getFirst(), target))) {
+                    sent.remove();
+                }
+                sent.add(new SentTag(tag, now));
+            }
+        }
+        budget.spendTokens(now, tags.size());
+        batches.forEach(
+                (target, batch) -> target.sendMessage(new TransactionTags(TagAction.STORE, batch.toByteArray())));
+    }
+
+    private static boolean isDelivered(SentTag sent, Connection connection) {
+        return connection.wasHeardSince(sent.sentMillis + DELIVERY_MILLIS);
     }
 
     private void requeueUnsharedTags(Room room) {
@@ -205,12 +254,22 @@ final class TransactionBackup {
             tags.reversed().forEach(waitingTags::addFirst);
             retryAlarm.wakeNow();
         }
+        scheduleBacklog();
     }
 
-    private static <T> void addBounded(ArrayDeque<T> tags, T tag) {
-        tags.add(tag);
-        if (tags.size() > MAX_WAITING_TAGS) {
-            tags.remove();
+    private void moveExcessToBacklog(ArrayDeque<Tag> tags, int maxCount) {
+        while (tags.size() > maxCount) {
+            if (backlogTags.size() == MAX_BACKLOG_TAGS) {
+                backlogTags.remove();
+            }
+            backlogTags.add(tags.remove());
+            scheduleBacklog();
+        }
+    }
+
+    private void scheduleBacklog() {
+        if (!backlogTags.isEmpty()) {
+            backlogAlarm.wakeAfter(RETRY_MILLIS);
         }
     }
 
@@ -222,8 +281,9 @@ final class TransactionBackup {
                 return false;
             }
             entry.getValue().reversed().stream()
-                    .takeWhile(sent -> !connection.wasHeardSince(sent.sentMillis + DELIVERY_MILLIS))
+                    .takeWhile(sent -> !isDelivered(sent, connection))
                     .forEach(sent -> waitingTags.addFirst(sent.tag));
+            moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
             return true;
         });
     }

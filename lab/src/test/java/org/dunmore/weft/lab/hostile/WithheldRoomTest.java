@@ -9,7 +9,6 @@ import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 withholds a room from the restored server 1, while server 0 returns a large gap in another room. */
 class WithheldRoomTest {
@@ -46,7 +45,6 @@ class WithheldRoomTest {
 
     /** Server 2 is in the site of the restored server 3, and the honest server 0 is behind 256 kbit/s. */
     @Test
-    @ExpectedToFail("the wait ends while the first pack of the honest member is in transit")
     void restoredRoomWaitsForALargePackOfAnHonestMember() {
         for (long seed = 1; seed <= 8; seed++) {
             AttackFixture fixture =

@@ -9,22 +9,24 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retry creates a second event if its server has recovered the first event without its tag. */
 class LostTransactionTagTest {
     private final Fixture fixture = Fixture.createFixture(2);
     private final SimulatedServer server = fixture.getServer(1);
 
-    @Test
-    @ExpectedToFail("a server keeps only the newest 256 tags while it cannot send them")
-    void tagsOfALongSplitSurviveALaterRestore() {
+    /** Without a delay, the tags go into a connection that has not yet timed out. */
+    @ParameterizedTest
+    @ValueSource(longs = {60_000, 0})
+    void tagsOfALongSplitSurviveALaterRestore(long sendDelayMillis) {
         SimulatedServer.Snapshot snapshot = server.takeSnapshot();
         fixture.splitNetwork(1);
-        fixture.simulation().runFor(60_000);
+        fixture.simulation().runFor(sendDelayMillis);
         List<EventId> eventIds =
                 IntStream.range(0, 1000).mapToObj(this::sendTransaction).toList();
+        fixture.simulation().runFor(60_000 - sendDelayMillis);
         fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1);
         fixture.simulation().runFor(60_000);

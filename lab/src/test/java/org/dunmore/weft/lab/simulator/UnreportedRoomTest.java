@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server does not learn of a room, a removal or a server although a peer that it can reach knows of it. */
 class UnreportedRoomTest {
     @Test
-    @ExpectedToFail("RoomLister lists a room only to a server that is joined or has a removal in the state")
     void wipedServerRecoversARoomInWhichResolutionDroppedItsJoin() {
         Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         Simulation simulation = fixture.simulation();
@@ -27,6 +27,12 @@ class UnreportedRoomTest {
         fixture.restartServer(2, SimulatedServer::wipeDisk);
 
         fixture.awaitEvent(2, eventId);
+        EventId laterEventId = fixture.sendMessage(0);
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        assertThat(fixture.getServer(2).isJoined(fixture.roomId())).isFalse();
+        assertThat(fixture.listEventIds(2)).doesNotContain(laterEventId);
+        assertThat(fixture.getServer(2).getNode().getRecovery().getStatus().recovering())
+                .isFalse();
     }
 
     /** Server 1 receives the join rule in one pack with a later message, and is then the only member in contact. */
@@ -57,9 +63,9 @@ class UnreportedRoomTest {
                 () -> "server 2 regards itself as joined");
     }
 
+    /** Before that contact it has the disk and the input of a new server (journal/unavoidable-limits.md). */
     @Test
-    @ExpectedToFail("without seeds, a wiped server takes itself for a new one until a peer dials it")
-    void wipedServerWithoutSeedsAnswersOnlyWithItsRooms() {
+    void wipedServerWithoutSeedsAnswersOnlyWithItsRoomsFromItsFirstContact() {
         Simulation simulation = new Simulation(1, 2);
         simulation.getServer(0).setSeeds(simulation.selectServers(1));
         simulation.getServer(1).setSeeds(List.of());
@@ -70,13 +76,17 @@ class UnreportedRoomTest {
         fixture.getServer(1).wipeDisk();
         fixture.getServer(1).start();
 
+        RoomRecovery recovery = fixture.getServer(1).getNode().getRecovery();
+
         simulation.runUntil(
-                () -> fixture.getServer(1).getNode().getRecovery().isReady(null),
+                () -> recovery.getStatus().recovering() || fixture.getServer(1).findRoom(fixture.roomId()) != null,
                 Simulation.CONVERGENCE_MILLIS,
-                () -> "server 1 still waits");
+                () -> "server 1 knows of no loss");
+        simulation.runFor(1);
+        simulation.runUntil(() -> recovery.isReady(null), Simulation.CONVERGENCE_MILLIS, () -> "server 1 still waits");
 
         assertThat(fixture.getServer(1).findRoom(fixture.roomId()))
-                .as("the room at the first answer")
+                .as("the room at the first answer after the contact")
                 .isNotNull();
     }
 }

@@ -62,6 +62,9 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
             room.eraseContent(position, null);
         }
         StoredEvent erased = room.getEvent(position);
+        if (erased.getErasureProof() == null) {
+            context.server().rooms().getErasureCodes().recordErasure(room.getId(), erased);
+        }
         return Response.fromJson(Json.MAPPER
                 .createObjectNode()
                 .put("code", erased.getErasureProof() == null ? ErasureCodes.createCode(erased) : null));

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
@@ -60,6 +61,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         restored.applyWrites(target -> {
             if (continues) {
                 Accounts.copyCredentials(source, target);
+                Memberships.copyLeaveCancellations(source, target);
                 // The clients of the kept logins go on using their filter IDs.
                 source.copyPrefix(Table.FILTERS.createKey(), target);
                 replaced.getHistory().replaceHistory(target, replaced.mayLackWrites());

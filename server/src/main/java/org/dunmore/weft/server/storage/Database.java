@@ -90,6 +90,7 @@ public final class Database implements AutoCloseable {
         CommitMarker.Content confirmed;
         List<Path> logFiles;
         boolean logDamaged;
+        boolean hadIdentityFile = Files.exists(directory.resolve("IDENTITY"));
         try {
             DataDirectories.createPrivateDirectory(directory);
             requireUnlocked(directory);
@@ -119,6 +120,10 @@ public final class Database implements AutoCloseable {
                 openValueLog(readOnly);
             }
             String damage = describeLogDamage(confirmed, logDamaged && version > 0);
+            if (damage == null && confirmed == null && requiresMarker(version, mode, hadIdentityFile)) {
+                damage = directory.resolve(CommitMarker.FILE_NAME) + " is damaged or missing, so the write-ahead log"
+                        + " cannot be checked: confirmed writes may be lost";
+            }
             long purgeWriteCount = mode == Mode.SERVE && version == PURGED_BACKUP_FORMAT_VERSION && isBackup(version)
                     ? ValueMover.estimatePurgeWriteCount(this)
                     : 0;
@@ -495,6 +500,14 @@ public final class Database implements AutoCloseable {
                 + (missingCount > 0
                         ? "the last " + missingCount + " confirmed writes are lost"
                         : "confirmed writes may be lost");
+    }
+
+    /** A checkpoint has no file IDENTITY, and a backup has no open run. A database without a version has lost its log. */
+    private boolean requiresMarker(int version, Mode mode, boolean hadIdentityFile) {
+        if (version == 0) {
+            return mode == Mode.VERIFY;
+        }
+        return version == FORMAT_VERSION && hadIdentityFile && RunHistory.hasOpenRun(new OverlayStore(this));
     }
 
     /** A backup has no marker. */

@@ -66,6 +66,16 @@ public record RunHistory(List<Run> runs) {
         return new RunHistory(runs.isEmpty() ? List.of(new Run(0, databaseId, sequenceNumber, false)) : runs);
     }
 
+    /** Returns whether {@code store} has a run without a stored end, which a finished backup does not. */
+    static boolean hasOpenRun(KeyValueStore store) {
+        return Boolean.TRUE.equals(
+                store.findLast(Table.RUNS.createKey(0), Table.RUNS.createKey(Integer.MAX_VALUE), (_, value) -> {
+                    ByteReader reader = new ByteReader(value);
+                    reader.readTrustedString();
+                    return reader.readLong() == OPEN_END;
+                }));
+    }
+
     /** Stores the end of the last run, so that later writes do not count as its own. */
     void endRun(KeyValueStore store) {
         runs.getLast().writeTo(store);

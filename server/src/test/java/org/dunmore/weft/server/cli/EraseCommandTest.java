@@ -28,7 +28,6 @@ import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.FileSearch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksDBException;
 
 class EraseCommandTest extends FederationFixture {
@@ -102,7 +101,6 @@ class EraseCommandTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail("an erasure by the operator is local, and weft restore does not copy it from the replaced data")
     void aRestoreKeepsALaterErasureByTheOperator() throws Exception {
         String target = sendMessage(addSouth(), "patient-orphaned!");
         awaitEqualRooms();
@@ -118,6 +116,27 @@ class EraseCommandTest extends FederationFixture {
 
         assertThat(runOn("north", "erase")).as("erase output after the restore").doesNotContain(target);
         assertThat(searchExport("north")).isEmpty();
+    }
+
+    @Test
+    void anErasureByTheOperatorIsRepeatedOnAnEventThatReturnsAfterARestore() throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "backup", directory.resolve("backup"));
+        String target = sendMessage(bob, "patient-returned!");
+        awaitEqualRooms();
+        federation.stopServer("south");
+        redactEvent(target);
+        runOn("north", "erase", roomId, target);
+
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+        federation.startServer("south");
+        awaitEqualRooms();
+
+        runOn("north", "erase");
+        assertThat(searchExport("north")).isEmpty();
+        assertThat(alice.get("/rooms/" + roomId + "/messages?dir=b").toString()).doesNotContain("patient-returned!");
     }
 
     @Test

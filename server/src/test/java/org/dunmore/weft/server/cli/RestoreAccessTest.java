@@ -20,7 +20,6 @@ import org.dunmore.weft.server.storage.OverlayStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A restore keeps the changes of access that followed its backup, or warns. */
@@ -211,7 +210,6 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail("only weft restore marks the deactivations of old data as unconfirmed")
     void reactivationThatADiskSnapshotLacksEndsNoMembership() throws Exception {
         JsonClient bob = addSouth();
         runOn("north", "user", "deactivate", "alice");

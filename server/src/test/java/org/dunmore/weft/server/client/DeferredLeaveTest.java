@@ -10,8 +10,11 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.room.Memberships;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +100,29 @@ class DeferredLeaveTest {
         healAndRestart();
 
         assertThat(getMembership()).isEqualTo(expectedMembership);
+    }
+
+    @Test
+    void restoreRevivesNoLeaveThatAJoinWithoutAnEventHasReplaced() {
+        member.joinRoom(roomId).assertOk();
+        removeMemberInASplit("kick");
+        member.post(roomPath + "/leave", "{}").assertOk();
+        byte[] prefix = Table.DEFERRED_LEAVES.createKey();
+        MemoryStore backup = new MemoryStore();
+        ApiFixture.runOnLoop(() -> south.store.copyPrefix(prefix, backup));
+        south.gateway.joinOutcome = new CompletableFuture<>();
+        CompletableFuture<ApiFixture.Reply> join = member.startRequest("POST", "/join/" + roomId, "{}");
+        south.pullFrom(north, roomId);
+        ApiFixture.runOnLoop(() -> south.gateway.joinOutcome.complete(null));
+        join.join().assertOk();
+
+        ApiFixture.runOnLoop(() -> {
+            Memberships.copyLeaveCancellations(south.store, backup);
+            backup.copyPrefix(prefix, south.store);
+        });
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(Membership.JOIN);
     }
 
     @Test

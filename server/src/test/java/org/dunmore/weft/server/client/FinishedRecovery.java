@@ -49,6 +49,11 @@ public class FinishedRecovery implements RecoveryGate {
     }
 
     @Override
+    public boolean hasStartedAsNew() {
+        return false;
+    }
+
+    @Override
     public RecoveryStatus getStatus() {
         return new RecoveryStatus(null, false, 0, 0, List.of());
     }

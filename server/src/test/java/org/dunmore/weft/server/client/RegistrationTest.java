@@ -10,7 +10,8 @@ import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ServerConfig.Registration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RegistrationTest {
     private final ApiFixture server = new ApiFixture("a.test");
@@ -127,7 +128,6 @@ class RegistrationTest {
     }
 
     @Test
-    @ExpectedToFail("a wiped server that reaches nobody cannot know that the user ID had an account")
     void accountOfAWipedServerGetsNoRoomOfAnEarlierHolder() {
         String roomId = server.registerUser("doctor").createRoom("{}");
         ApiFixture wiped = new ApiFixture("a.test");
@@ -136,6 +136,56 @@ class RegistrationTest {
         wiped.pullFrom(server, roomId);
 
         assertThat(stranger.get("/rooms/" + roomId + "/state").status()).isNotEqualTo(200);
+    }
+
+    /** Either the timestamps or a start without any known server show that the returned join is the earlier one. */
+    @ParameterizedTest
+    @CsvSource({"1000, false", "-86400000, true"})
+    void lockOutlastsRestartsAndEndsWithAResetOfThePassword(long clockOffsetMillis, boolean startedAsNew) {
+        User doctor = server.registerUser("doctor");
+        String roomId = doctor.createRoom("{}");
+        ApiFixture wiped = new ApiFixture("a.test");
+        wiped.nowMillis += clockOffsetMillis;
+        wiped.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean hasStartedAsNew() {
+                return startedAsNew;
+            }
+        };
+        User stranger = wiped.toUser(wiped.getAnonymousUser()
+                .post("/register", "{'username':'doctor','password':'first','auth':{'type':'m.login.dummy'}}"));
+        stranger.post(
+                        "/account/password",
+                        "{'new_password':'second','auth':{'type':'m.login.password','user':'doctor','password':'first'}}")
+                .assertOk();
+        wiped.restartServer();
+
+        wiped.pullFrom(server, roomId);
+        wiped.restartServer();
+
+        stranger.get("/joined_rooms").assertError(401, "M_UNKNOWN_TOKEN");
+        Reply login = wiped.logIn("doctor", "second");
+        login.assertError(403, "M_FORBIDDEN");
+        assertThat(login.body().path("error").stringValue()).contains("locked");
+
+        ApiFixture.submitToLoop(() -> wiped.api.getAccounts().resetPassword("doctor", "third"))
+                .join();
+        User owner = wiped.toUser(wiped.logIn("doctor", "third"));
+        String laterRoomId = doctor.createRoom("{'name':'later'}");
+        wiped.pullFrom(server, laterRoomId);
+        assertThat(owner.get("/joined_rooms").assertOk().path("joined_rooms")).hasSize(2);
+    }
+
+    @Test
+    void returnOfAnAccountsOwnLaterEventsLocksNothing() {
+        ApiFixture restored = new ApiFixture("a.test");
+        User user = restored.registerUser("doctor");
+        String roomId = server.registerUser("doctor").createRoom("{}");
+        restored.restartServer();
+
+        restored.pullFrom(server, roomId);
+
+        user.get("/rooms/" + roomId + "/state").assertOk();
     }
 
     private static String createTokenRequest(String name, String token) {

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksDB;
 
 /** A loss of confirmed writes fails verification, which changes no file, and is recorded at the next start. */
@@ -68,7 +67,6 @@ class LogDamageTest {
     }
 
     @Test
-    @ExpectedToFail("without CONFIRMED, a truncated log looks like an interrupted write")
     void truncatedLogFailsVerificationWithoutTheCommitMarker() throws IOException {
         Path directory = root.resolve("data");
         try (Database database = new Database(directory)) {
@@ -80,6 +78,37 @@ class LogDamageTest {
 
         assertThatThrownBy(() -> Database.openForVerification(directory).close())
                 .hasMessageContaining("confirmed writes");
+    }
+
+    @Test
+    void emptyLogIsALossBesideADamagedCommitMarker() throws IOException {
+        Path directory = root.resolve("data");
+        try (Database database = new Database(directory)) {
+            database.purgeDeletedData();
+            writeValues(database, 10);
+        }
+        Files.write(listLogs(directory).getLast(), new byte[0]);
+        Files.write(directory.resolve(CommitMarker.FILE_NAME), new byte[20]);
+
+        assertThatThrownBy(() -> Database.openForVerification(directory).close())
+                .hasMessageContaining("CONFIRMED is damaged or missing");
+        try (Database database = new Database(directory)) {
+            assertThat(readCause(database)).isEqualTo(DataLoss.Cause.DAMAGED_LOG);
+        }
+    }
+
+    @Test
+    void checkpointAndBackupNeedNoCommitMarker() throws IOException {
+        Path backup;
+        try (Database database = new Database(root.resolve("data"))) {
+            writeValues(database, 10);
+            backup = copyDirectory(database.createCheckpoint());
+        }
+        Database.openForVerification(backup).close();
+        Database.purgeBackup(backup);
+        try (Database database = Database.openForVerification(backup)) {
+            assertThat(listStoredIndexes(database)).hasSize(WRITE_COUNT);
+        }
     }
 
     @Test

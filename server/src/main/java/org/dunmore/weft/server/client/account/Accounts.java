@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.account;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -10,10 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -24,11 +28,14 @@ import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The users of this server and their passwords. Failures are {@link MatrixException}s. */
 public final class Accounts {
+    private static final Logger LOG = LoggerFactory.getLogger(Accounts.class);
     private static final String OPERATOR_CLIENT_ID = "operator";
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
     private static final String DEACTIVATED = "deactivated";
@@ -42,12 +49,24 @@ public final class Accounts {
     /** Marks an account whose memberships are those of a backup from before its reactivation. */
     private static final String STALE_MEMBERSHIPS = "stale_memberships";
 
+    /** When a client registered the account. Absent once the operator has chosen the account's holder. */
+    private static final String REGISTRATION_MILLIS = "registration_ts";
+
+    private static final String DEACTIVATION_MILLIS = "deactivation_ts";
+
+    /** Marks an account that a client registered although a lost account had its user ID. */
+    private static final String LOCKED = "locked";
+
     private final ServerContext context;
     private final Devices devices;
     private final JsonTable accounts;
     private final PasswordHasher hasher;
     private final Set<String> deactivatedUserIds = new TreeSet<>();
     private final Set<String> unconfirmedUserIds = new TreeSet<>();
+
+    /** The users whose registration or deactivation follows all lost events, whatever the timestamps are. */
+    private final Set<String> changedAfterLossUserIds = new HashSet<>();
+
     private Runnable deactivationListener = () -> {};
     private Predicate<String> hasMembership = _ -> false;
 
@@ -56,7 +75,11 @@ public final class Accounts {
         this.devices = devices;
         accounts = new JsonTable(context.store(), Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
+        boolean startedAsNew = context.gateway().getRecovery().hasStartedAsNew();
         accounts.forEach(account -> {
+            if (startedAsNew) {
+                changedAfterLossUserIds.add(account.get("user_id").stringValue());
+            }
             if (account.has(DEACTIVATED)) {
                 deactivatedUserIds.add(account.get("user_id").stringValue());
             }
@@ -66,6 +89,7 @@ public final class Accounts {
         });
         // The logins of a backup outlast copyDeactivations.
         deactivatedUserIds.forEach(userId -> devices.deleteAllDevices(userId, null));
+        context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
     }
 
     /** Deactivates in the store of a stopped server, {@code target}, the users who are deactivated in {@code source}. */
@@ -131,12 +155,12 @@ public final class Accounts {
         String userId = toUserId(localpart);
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
-            insertUser(userId, passwordHash);
+            insertUser(createAccount(userId), passwordHash);
             return userId;
         });
     }
 
-    /** Sets a password for the operator, and logs out all devices of the user. It works on a full disk. */
+    /** Sets a password for the operator, ends a lock, and logs out all devices of the user. It works on a full disk. */
     public CompletableFuture<Void> resetPassword(String localpart, String password) {
         String userId = getExistingUserId(localpart);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenAccept(passwordHash -> {
@@ -146,7 +170,7 @@ public final class Accounts {
                         "M_USER_DEACTIVATED",
                         "user " + userId + " is deactivated; \"weft user reactivate\" undoes that");
             }
-            storeAccount(userId, passwordHash);
+            storeAccount(createAccount(userId), passwordHash);
             devices.deleteAllDevices(userId, null);
         });
     }
@@ -154,7 +178,12 @@ public final class Accounts {
     /** Deletes the password and all logins, keeps the user ID reserved, and returns it. It works on a full disk. */
     public String deactivateUser(String localpart) {
         String userId = getExistingUserId(localpart);
-        accounts.put(createAccount(userId).put(DEACTIVATED, true), userId);
+        accounts.put(
+                createAccount(userId)
+                        .put(DEACTIVATED, true)
+                        .put(DEACTIVATION_MILLIS, context.time().getWallMillis()),
+                userId);
+        changedAfterLossUserIds.add(userId);
         deactivatedUserIds.add(userId);
         unconfirmedUserIds.remove(userId);
         devices.deleteAllDevices(userId, null);
@@ -179,7 +208,7 @@ public final class Accounts {
                 accounts.put(account.put(REACTIVATION_COUNT, getReactivationCount(account) + 1), userId);
             }
             deactivatedUserIds.remove(userId);
-            storeAccount(userId, passwordHash);
+            storeAccount(createAccount(userId), passwordHash);
         });
     }
 
@@ -198,9 +227,16 @@ public final class Accounts {
 
     /** Returns the deactivated users who must leave their rooms. A leave cannot be undone, so a doubtful case is omitted. */
     public List<String> listConfirmedDeactivations() {
-        return deactivatedUserIds.stream()
-                .filter(userId -> !unconfirmedUserIds.contains(userId))
-                .toList();
+        return deactivatedUserIds.stream().filter(this::isDeactivationConfirmed).toList();
+    }
+
+    public boolean isDeactivationConfirmed(String userId) {
+        return deactivatedUserIds.contains(userId) && !unconfirmedUserIds.contains(userId);
+    }
+
+    public boolean isLocked(String userId) {
+        ObjectNode account = accounts.find(userId);
+        return account != null && account.has(LOCKED);
     }
 
     public boolean isActive(String userId) {
@@ -264,11 +300,52 @@ public final class Accounts {
         return hasher.hashPassword(clientId, password);
     }
 
-    /** Creates an account. Nobody can log in to it again if {@code passwordHash} is null. */
-    void insertUser(String userId, @Nullable ObjectNode passwordHash) {
-        requireUnused(userId);
+    /** Creates an account for a client. Nobody can log in to it again if {@code passwordHash} is null. */
+    void registerUser(String userId, @Nullable ObjectNode passwordHash) {
+        insertUser(createAccount(userId).put(REGISTRATION_MILLIS, context.time().getWallMillis()), passwordHash);
+        changedAfterLossUserIds.add(userId);
+    }
+
+    private void insertUser(ObjectNode account, @Nullable ObjectNode passwordHash) {
+        requireUnused(account.get("user_id").stringValue());
         ClientErrors.requireStorage(context);
-        storeAccount(userId, passwordHash);
+        storeAccount(account, passwordHash);
+    }
+
+    /** A lost member event from before a registration, or from after a deactivation, is that of another holder. */
+    private void handleReturnedEvent(StoredEvent event) {
+        String userId = event.getSender();
+        ObjectNode account = accounts.find(userId);
+        if (account == null || account.has(LOCKED)) {
+            return;
+        }
+        boolean precedesChange = changedAfterLossUserIds.contains(userId);
+        if (account.has(REGISTRATION_MILLIS)
+                && (precedesChange
+                        || event.getTimestamp()
+                                < account.get(REGISTRATION_MILLIS).longValue())) {
+            LOG.warn(
+                    "locked {}: a lost account had this user ID, and its rooms are returning."
+                            + " \"weft user reset-password\" gives them to their owner",
+                    userId);
+            accounts.put(account.put(LOCKED, true), userId);
+            devices.deleteAllDevices(userId, null);
+        } else if (isDeactivationConfirmed(userId)
+                && !precedesChange
+                && event.getTimestamp() > account.path(DEACTIVATION_MILLIS).longValue(0)
+                && isJoin(event)) {
+            LOG.warn(
+                    "a join of the deactivated user {} has returned, so a reactivation may be lost."
+                            + " Repeat \"weft user reactivate\" or \"weft user deactivate\"",
+                    userId);
+            accounts.put(account.put(UNCONFIRMED, true), userId);
+            unconfirmedUserIds.add(userId);
+        }
+    }
+
+    private static boolean isJoin(StoredEvent memberEvent) {
+        ObjectNode content = Json.parseObject(memberEvent.getBody().content());
+        return content != null && Membership.parse(content.path("membership").stringValue("")) == Membership.JOIN;
     }
 
     /** Fails if the password is replaced while the hash is computed, so that a user cannot undo an operator's reset. */
@@ -278,7 +355,7 @@ public final class Accounts {
             if (!Objects.equals(oldHash, findPasswordHash(userId))) {
                 throw MatrixException.createForbiddenError("another request has changed the password");
             }
-            storeAccount(userId, newHash);
+            storeAccount(Objects.requireNonNull(accounts.find(userId)), newHash);
         });
     }
 
@@ -289,7 +366,13 @@ public final class Accounts {
 
         // The password may be reset while the hash is computed.
         return hasher.verifyPassword(clientId, password, passwordHash, admissionCheck)
-                .thenApply(matches -> matches && Objects.equals(passwordHash, findPasswordHash(userId)));
+                .thenApply(matches -> {
+                    if (matches && isLocked(userId)) {
+                        throw MatrixException.createForbiddenError(
+                                "the account is locked, because a lost account had its user ID; ask the server's operator");
+                    }
+                    return matches && Objects.equals(passwordHash, findPasswordHash(userId));
+                });
     }
 
     private @Nullable JsonNode findPasswordHash(String userId) {
@@ -297,12 +380,12 @@ public final class Accounts {
         return account == null ? null : account.get("argon2id");
     }
 
-    private void storeAccount(String userId, @Nullable ObjectNode passwordHash) {
-        ObjectNode account = createAccount(userId);
+    private void storeAccount(ObjectNode account, @Nullable ObjectNode passwordHash) {
+        String userId = account.get("user_id").stringValue();
         accounts.put(passwordHash == null ? account : account.set("argon2id", passwordHash), userId);
     }
 
-    /** Returns an account with only the fields that outlast a deactivation and a change of the password. */
+    /** Returns an account with only the fields that outlast a deactivation and a reset of the password. */
     private ObjectNode createAccount(String userId) {
         ObjectNode account = JsonFields.createObject().put("user_id", userId);
         int reactivationCount = getReactivationCount(accounts.find(userId));

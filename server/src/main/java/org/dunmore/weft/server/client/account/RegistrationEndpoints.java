@@ -88,7 +88,7 @@ public final class RegistrationEndpoints {
         if (token != null && !tokens.isValid(token)) {
             return InteractiveAuth.refuseAttempt(TOKEN_STAGE, INVALID_TOKEN);
         }
-        accounts.insertUser(userId, passwordHash);
+        accounts.registerUser(userId, passwordHash);
         if (token != null) {
             tokens.consumeToken(token);
         }

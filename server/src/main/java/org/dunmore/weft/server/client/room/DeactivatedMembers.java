@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
@@ -90,12 +91,22 @@ final class DeactivatedMembers {
         }
     }
 
+    /** The recovery of the room can return a join that makes the deactivation doubtful. */
     private void authorLeave(Leave leave) {
-        var _ = memberships.leaveRoom(leave.roomId, leave.userId, null).whenComplete((_, failure) -> {
-            pendingLeaves.remove(leave);
-            if (failure != null) {
-                LOG.warn("cannot write the leave of deactivated user {} in {}", leave.userId, leave.roomId, failure);
-            }
-        });
+        var _ = context.gateway()
+                .prepareSend(leave.roomId)
+                .thenCompose(_ -> accounts.isDeactivationConfirmed(leave.userId)
+                        ? memberships.leaveRoom(leave.roomId, leave.userId, null)
+                        : CompletableFuture.completedFuture(null))
+                .whenComplete((_, failure) -> {
+                    pendingLeaves.remove(leave);
+                    if (failure != null) {
+                        LOG.warn(
+                                "cannot write the leave of deactivated user {} in {}",
+                                leave.userId,
+                                leave.roomId,
+                                failure);
+                    }
+                });
     }
 }

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -20,6 +21,7 @@ import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The leaves of users who were already kicked or banned, which the authorization rules refuse. A heal can cancel that
@@ -28,6 +30,10 @@ import org.slf4j.LoggerFactory;
 final class DeferredLeaves {
     private static final int MAX_REASON_BYTES = 1024;
     private static final int CHECK_PERIOD_SECONDS = 1;
+
+    /** Marks the row of a leave that a join has replaced. No event may show that, so a restore must copy the row. */
+    private static final String CANCELED = "canceled";
+
     private static final Logger LOG = LoggerFactory.getLogger(DeferredLeaves.class);
 
     private final ServerContext context;
@@ -53,13 +59,28 @@ final class DeferredLeaves {
         this.rooms = rooms;
         this.memberships = memberships;
         table = new JsonTable(context.store(), Table.DEFERRED_LEAVES);
-        table.forEach(json -> getLeaves(RoomId.parse(json.get("room_id").stringValue()))
-                .put(
-                        json.get("user_id").stringValue(),
-                        new Leave(
-                                json.get("room_length").intValue(),
-                                json.get("reason").stringValue(null))));
+        table.list().stream()
+                .filter(json -> !json.has(CANCELED))
+                .forEach(json -> getLeaves(RoomId.parse(json.get("room_id").stringValue()))
+                        .put(
+                                json.get("user_id").stringValue(),
+                                new Leave(
+                                        json.get("room_length").intValue(),
+                                        json.get("reason").stringValue(null))));
         var _ = context.eventLoop().scheduleWithFixedDelay(this::checkRooms, 0, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Cancels in the store of a stopped server, {@code target}, the leaves that are canceled in {@code source}. */
+    static void copyCancellations(KeyValueStore source, KeyValueStore target) {
+        JsonTable targetTable = new JsonTable(target, Table.DEFERRED_LEAVES);
+        new JsonTable(source, Table.DEFERRED_LEAVES).forEach(json -> {
+            if (json.has(CANCELED)) {
+                targetTable.put(
+                        json,
+                        json.get("user_id").stringValue(),
+                        json.get("room_id").stringValue());
+            }
+        });
     }
 
     /** Records the leave unless the user's member event is the user's own. A null {@code reason} keeps an earlier one. */
@@ -87,20 +108,22 @@ final class DeferredLeaves {
         Leave leave = new Leave(room.getLength(), reason == null && earlier != null ? earlier.reason : reason);
         getLeaves(room.getId()).put(userId, leave);
         table.put(
-                JsonFields.createObject()
-                        .put("user_id", userId)
-                        .put("room_id", room.getId().toString())
+                createRow(room.getId(), userId)
                         .put("room_length", leave.roomLength)
                         .put("reason", leave.reason),
                 userId,
                 room.getId().toString());
     }
 
-    /** Deletes the stored leave of a user whose later join is confirmed, whether or not that join wrote an event. */
-    void deleteLeave(RoomId roomId, String userId) {
+    private static ObjectNode createRow(RoomId roomId, String userId) {
+        return JsonFields.createObject().put("user_id", userId).put("room_id", roomId.toString());
+    }
+
+    /** Cancels the stored leave of a user whose later join is confirmed, whether or not that join wrote an event. */
+    void cancelLeave(RoomId roomId, String userId) {
         RoomLeaves leaves = leavesByRoom.get(roomId);
         if (leaves != null && leaves.leavesByUser.remove(userId) != null) {
-            table.delete(userId, roomId.toString());
+            table.put(createRow(roomId, userId).put(CANCELED, true), userId, roomId.toString());
         }
     }
 
@@ -159,7 +182,8 @@ final class DeferredLeaves {
                 memberships.changeMembership(room, userId, userId, Membership.LEAVE, leave.reason);
             }
             if (isRestored || isJoin) {
-                deleteLeave(room.getId(), userId);
+                leaves.leavesByUser.remove(userId);
+                table.delete(userId, room.getId().toString());
             }
         }
         leaves.checkedFrontier = room.getCurrentFrontier();

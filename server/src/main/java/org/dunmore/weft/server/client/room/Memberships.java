@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
@@ -44,6 +45,11 @@ public final class Memberships {
         accounts.takeUsersWithStaleMemberships().forEach(deferredLeaves::repeatLostLeaves);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
+    }
+
+    /** See {@link DeferredLeaves#copyCancellations}. */
+    public static void copyLeaveCancellations(KeyValueStore source, KeyValueStore target) {
+        DeferredLeaves.copyCancellations(source, target);
     }
 
     /** Returns whether the invite that the local state of {@code room} still has was declined or withdrawn. */
@@ -92,7 +98,7 @@ public final class Memberships {
 
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
     void confirmJoin(RoomId roomId, String userId) {
-        deferredLeaves.deleteLeave(roomId, userId);
+        deferredLeaves.cancelLeave(roomId, userId);
     }
 
     CompletableFuture<Void> leaveRoom(RoomId roomId, String userId, @Nullable String reason) {

@@ -33,6 +33,7 @@ public final class Profiles {
     private static final int MAX_DISPLAY_NAME_BYTES = 256;
 
     private final RoomAccess rooms;
+    private final Accounts accounts;
     private final RemoteQueries queries;
     private final JsonTable profiles;
     private final ProfileRecovery recovery;
@@ -40,6 +41,7 @@ public final class Profiles {
 
     public Profiles(ServerContext context, RoomAccess rooms, Accounts accounts, RemoteQueries queries) {
         this.rooms = rooms;
+        this.accounts = accounts;
         this.queries = queries;
         profiles = new JsonTable(context.store(), Table.PROFILES);
         recovery = new ProfileRecovery(context, this::updateMemberEvent);
@@ -127,7 +129,9 @@ public final class Profiles {
     private void updateMemberEvent(Room room, String userId) {
         ObjectNode profile = getLocalProfile(userId);
         ObjectNode current = RoomAccess.getStateContent(room, EventTypes.MEMBER, userId);
-        if (RoomAccess.isJoined(room, userId) && !current.path(DISPLAY_NAME).equals(profile.path(DISPLAY_NAME))) {
+        if (RoomAccess.isJoined(room, userId)
+                && !current.path(DISPLAY_NAME).equals(profile.path(DISPLAY_NAME))
+                && !accounts.isLocked(userId)) {
             try {
                 rooms.authorEvent(
                         room,

@@ -1,0 +1,13 @@
+# A stranger got a lost user's rooms on a wiped server that reached nobody
+
+- **Found** in the work on [registration after a loss](bug-registration-ignores-uncompared-server.md).
+- **How it showed.** The stranger registered the user ID in a split. After the heal, the account read the earlier holder's private room.
+- **Cause.** Such a server looks like a new one, which must register users, and nothing checked an account again when history returned.
+- **Fix.** An account records that a client registered it. If an imported member event of that sender precedes the registration, the same write locks the account and ends its logins.
+  Its display name is not copied into the returned rooms. The operator decides who gets the account, with `weft user reset-password`.
+- **Order.** A restore also returns an account's own events, which must lock nothing. Timestamps alone would fail on a wiped machine without a clock. So they decide only
+  if the server has restarted since the registration, and knew a peer or suspected a loss at that start.
+- **Not covered.** That last case with a clock that was behind the earlier holder's joins.
+- **Tests.** `RegistrationTest.accountOfAWipedServerGetsNoRoomOfAnEarlierHolder`, `lockOutlastsRestartsAndEndsWithAResetOfThePassword` and `returnOfAnAccountsOwnLaterEventsLocksNothing`.
+- **Cost.** Two optional fields of an account. The rightful owner who registers again is locked too. So is a user whose lost join has a timestamp before the registration, after a clock step,
+  or whose server is rolled back, without a copy of its files, to before its first contact.
