@@ -70,8 +70,24 @@ public final class JoinFetcher {
     /** The limit while a named server that refused is connected: it may have received the room or the invite since. */
     private static final long MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS = 32_000;
 
-    /** A running fetch. The room last grew, to {@code roomLength}, or the fetch began, at {@code lastEventMillis}. */
-    private record Attempt(RoomLink link, int number, int roomLength, long lastEventMillis) {}
+    /** How long all sources together may bring no event, plus the time that their bytes take at 256 kbit/s. */
+    private static final long EVENTLESS_TIMEOUT_MILLIS = 100_000;
+
+    private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 32;
+
+    /**
+     * A running fetch. The room last grew, to {@code roomLength}, or the fetch began, at {@code lastEventMillis}. The
+     * source had then sent {@code byteCount}.
+     */
+    private record Attempt(RoomLink link, int number, int roomLength, long lastEventMillis, long byteCount) {
+        Attempt(RoomLink link, int number, int roomLength, long now) {
+            this(link, number, roomLength, now, link.getState().getReceivedByteCount());
+        }
+
+        long getTransferMillis() {
+            return (link.getState().getReceivedByteCount() - byteCount) / SLOW_LINK_BYTES_PER_MILLISECOND;
+        }
+    }
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -153,6 +169,10 @@ public final class JoinFetcher {
         private List<Join> duplicates = List.of();
 
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
+
+        /** The sum of {@link Attempt#getTransferMillis} over the attempts that were requeued. */
+        private long transferMillis;
+
         private boolean anyUnreachable;
         private boolean anyForbidden;
         private boolean forbiddenByNamedServer;
@@ -186,6 +206,7 @@ public final class JoinFetcher {
                                     ? SLOW_SOURCE_TIMEOUT_MILLIS
                                     : DIRECTORY_TIMEOUT_MILLIS)) {
                 peers.requestDirectory();
+                peers.requestDigests();
                 context.scheduler().scheduleAction(now + POLL_MILLIS, this::startJoin);
             } else {
                 duplicates = requireNonNull(joinsByRoom.get(roomId)).stream()
@@ -388,17 +409,23 @@ public final class JoinFetcher {
             if (getRoomLength() > maxEventCount) {
                 subscription.endJoinFetch(null);
             } else if (getRoomLength() > attempt.roomLength) {
+                progressMillis = now;
                 scheduleCheck(new Attempt(attempt.link, attempt.number, getRoomLength(), now));
             } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS
                     && (isJoined(roomId)
                             || preferNamedCandidate()
                             || stalled
+                            || hasTimedOut(attempt, now)
                             || eventlessMillis >= getEventTimeoutMillis())) {
-                requeueSource(attempt.link.getPeer(), now);
+                requeueSource(attempt, now);
                 subscription.endJoinFetch(null);
             } else {
                 scheduleCheck(attempt);
             }
+        }
+
+        private boolean hasTimedOut(Attempt attempt, long now) {
+            return now - progressMillis >= EVENTLESS_TIMEOUT_MILLIS + transferMillis + attempt.getTransferMillis();
         }
 
         private long getEventTimeoutMillis() {
@@ -414,14 +441,15 @@ public final class JoinFetcher {
                     .toList();
         }
 
-        /** Puts {@code source}, which may only be slow, behind the other candidates, and doubles its timeout. */
-        private void requeueSource(Peer source, long now) {
-            if (!anyForbidden && now - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
+        /** Puts the attempt's source, which may only be slow, behind the other candidates, and doubles its timeout. */
+        private void requeueSource(Attempt attempt, long now) {
+            if (!anyForbidden && !hasTimedOut(attempt, now) && now - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
                 eventTimeoutMillis = Math.min(2 * eventTimeoutMillis, MAX_EVENT_TIMEOUT_MILLIS);
                 listAlternatives().stream()
                         .filter(peer -> !candidates.contains(peer))
                         .forEach(candidates::add);
-                candidates.add(source);
+                candidates.add(attempt.link.getPeer());
+                transferMillis += attempt.getTransferMillis();
             }
         }
 

@@ -27,6 +27,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
  * Chooses the members to which the {@link Outbox} offers this server's last events in a room. That is needed after its
@@ -37,6 +38,15 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 public final class OwnEventDelivery {
     /** A hostile member may confirm events and withhold them, and the others would never look for this server. */
     private static final int REQUIRED_RECEIPT_COUNT = 3;
+
+    /**
+     * All required receipts of a leave may come from hostile members, which can connect first. So one more random member
+     * is asked in each interval, and those offers stand for the duration, or until this server stops.
+     */
+    private static final long AUDIT_INTERVAL_MILLIS = 10_000;
+
+    private static final int MAX_AUDITED_MEMBERS = 16;
+    private static final long AUDIT_DURATION_MILLIS = 86_400_000;
 
     /** Each time that this passes without enough receipts, one more member is asked. */
     private static final long ESCALATION_MILLIS = 3000;
@@ -139,6 +149,10 @@ public final class OwnEventDelivery {
 
         long startMillis = context.scheduler().getNow();
         boolean hasStartedReopenings;
+        boolean isCompletionStored;
+        long nextAuditMillis = Scheduler.DISTANT_PAST;
+        long auditEndMillis;
+        int auditedCount;
 
         Task(RoomReplica replica) {
             this.replica = replica;
@@ -190,8 +204,12 @@ public final class OwnEventDelivery {
             retainRecipients(candidates);
             long elapsedMillis = context.scheduler().getNow() - startMillis;
             if (holders.size() >= REQUIRED_RECEIPT_COUNT || (candidates.isEmpty() && !holders.isEmpty())) {
-                cancelTask();
-                context.store().put(getKey(), computeDeliveredValue());
+                if (!isCompletionStored) {
+                    isCompletionStored = true;
+                    auditEndMillis = context.scheduler().getNow() + AUDIT_DURATION_MILLIS;
+                    context.store().put(getKey(), computeDeliveredValue());
+                }
+                auditMembers(candidates);
             } else if (elapsedMillis < 0) {
                 alarm.wakeAt(startMillis);
             } else if (offersByRecipient.size() < candidates.size()) {
@@ -201,6 +219,23 @@ public final class OwnEventDelivery {
                                 ? INITIAL_SELECTION_INTERVAL_MILLIS
                                 : SELECTION_INTERVAL_MILLIS);
             }
+        }
+
+        private void auditMembers(Set<Peer> candidates) {
+            long now = context.scheduler().getNow();
+            List<Peer> unused = candidates.stream()
+                    .filter(member -> auditedCount < MAX_AUDITED_MEMBERS && !offersByRecipient.containsKey(member))
+                    .toList();
+            if (joined || now >= auditEndMillis || (unused.isEmpty() && offersByRecipient.isEmpty())) {
+                cancelTask();
+                return;
+            }
+            if (!unused.isEmpty() && now >= nextAuditMillis) {
+                nextAuditMillis = now + AUDIT_INTERVAL_MILLIS;
+                auditedCount++;
+                addRecipient(unused.get(context.scheduler().drawRandom(unused.size())));
+            }
+            alarm.wakeAt(unused.isEmpty() ? auditEndMillis : nextAuditMillis);
         }
 
         /** Prefers connected members, then near ones. It dials one at a time, and probes those that did not answer. */

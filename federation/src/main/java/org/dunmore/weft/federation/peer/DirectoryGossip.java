@@ -2,9 +2,12 @@ package org.dunmore.weft.federation.peer;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 
@@ -20,11 +23,16 @@ final class DirectoryGossip {
     /** Every server passes a new descriptor on, so more would only multiply the copies on the links between sites. */
     private static final int SHARED_PATH_FANOUT = 3;
 
+    private static final int REQUESTED_PEER_COUNT = 2;
+    private static final long REQUEST_INTERVAL_MILLIS = 3000;
+
     private final NodeContext context;
     private final Directory directory;
     private final Collection<Connection> connections;
     private final List<byte[]> pendingRecords = new ArrayList<>();
     private final Alarm alarm;
+    private long nextRequestMillis = Scheduler.DISTANT_PAST;
+
     /** {@code connections} is a view of the open connections. */
     DirectoryGossip(NodeContext context, Directory directory, Collection<Connection> connections) {
         this.context = context;
@@ -44,13 +52,34 @@ final class DirectoryGossip {
         connection.sendMessage(directory.createDigest());
     }
 
-    /** Answers a digest, and returns the cost. A peer repeats its digest to keep a directory link open. */
+    /** Answers a digest, and returns the cost. A peer repeats its digest to keep a directory link open, or to get this server's. */
     long handleDigest(Connection connection, DirectoryDigest message) {
         if (message.digest() == connection.receivedDirectoryDigest) {
             connection.markUsed();
+            if (message.digest() != directory.getDigest() && connection.sentDirectoryDigest != directory.getDigest()) {
+                sendDigest(connection);
+            }
         }
         connection.receivedDirectoryDigest = message.digest();
         return directory.handleDigest(connection, message);
+    }
+
+    /** Makes some peers send a changed digest now, which they would otherwise send with a later heartbeat. */
+    void requestDigests(Predicate<Peer> isSeed) {
+        long now = context.scheduler().getNow();
+        if (now < nextRequestMillis) {
+            return;
+        }
+        nextRequestMillis = now + REQUEST_INTERVAL_MILLIS;
+        connections.stream()
+                .sorted(Comparator.comparing(connection -> !isSeed.test(connection.getPeer())))
+                .limit(REQUESTED_PEER_COUNT)
+                .forEach(connection -> {
+                    if (connection.sentDirectoryDigest != directory.getDigest()) {
+                        sendDigest(connection);
+                    }
+                    sendDigest(connection);
+                });
     }
 
     void sendChangedDigests() {

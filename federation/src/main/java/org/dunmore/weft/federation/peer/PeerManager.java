@@ -291,6 +291,11 @@ public final class PeerManager {
         return seeds.hasReachableUnconnectedSeed();
     }
 
+    /** Asks the connected seeds, or other peers, for the descriptors that they have not passed on yet. */
+    public void requestDigests() {
+        gossip.requestDigests(seeds::isSeed);
+    }
+
     private void addConnection(long connectionId, ServerCertificate certificate, boolean outbound) {
         if (!admission.admitConnection(connectionId, certificate, outbound)) {
             return;

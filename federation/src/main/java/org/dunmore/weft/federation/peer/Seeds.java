@@ -76,6 +76,10 @@ final class Seeds {
         }
     }
 
+    boolean isSeed(Peer peer) {
+        return seeds.stream().anyMatch(seed -> seed.peer.equals(peer));
+    }
+
     /** Returns whether the first dial of a seed has neither completed nor failed. */
     boolean isFirstDialPending() {
         return seeds.stream()

@@ -35,6 +35,8 @@ public final class LinkState {
     private int reportedLength;
     private List<String> referrals = List.of();
 
+    private long receivedByteCount;
+
     LinkState(LocalRoom local, Peer peer, double jitter, LinkSender sender) {
         this.local = local;
         this.peer = peer;
@@ -143,6 +145,15 @@ public final class LinkState {
     /** Returns the servers that the peer named in its last stream status. */
     public List<String> getReferrals() {
         return referrals;
+    }
+
+    /** Returns the bytes of packs that the peer has sent on open streams. */
+    public long getReceivedByteCount() {
+        return receivedByteCount;
+    }
+
+    void addReceivedBytes(int byteCount) {
+        receivedByteCount += byteCount;
     }
 
     void setReferrals(List<String> serverNames) {

@@ -60,6 +60,7 @@ final class StreamTable {
             return false;
         }
         if (message instanceof PackChunk chunk) {
+            stream.link.addReceivedBytes(chunk.bytes().length);
             stream.receiveChunk(chunk);
         } else if (message instanceof Message.Busy busy) {
             stream.recordDelay(busy.delayMillis());

@@ -8,7 +8,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 joins a room that only the hostile server 1 claims to serve at first. */
 class HostileJoinSourceTest {
@@ -38,7 +37,7 @@ class HostileJoinSourceTest {
     @Test
     void joinReturnsToANamedServerThatHasBecomeReachable() {
         CompletableFuture<EventId> secondJoin = simulation.getUser(2).joinRoom(roomId, simulation.getServer(3));
-        simulation.runFor(150_000);
+        simulation.runFor(70_000);
         assertThat(secondJoin).isNotDone();
         simulation.getNetwork().healNetwork();
 
@@ -57,7 +56,6 @@ class HostileJoinSourceTest {
     }
 
     @Test
-    @ExpectedToFail("a source that sends summaries but no events looks like a slow link")
     void joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent() {
         simulation.runUntil(join::isDone, 120_000, () -> "the join has no response");
 

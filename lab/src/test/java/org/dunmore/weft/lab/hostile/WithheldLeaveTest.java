@@ -7,7 +7,8 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WithheldLeaveTest {
     private static final int LEAVING_INDEX = 3;
@@ -15,17 +16,22 @@ class WithheldLeaveTest {
     /** The leaving server reaches only the withholding one at first. Afterwards no member can dial it. */
     @Test
     void lastEventsReachHonestMembersAlthoughAHostileOneConfirmedThem() {
-        assertLeaveArrives(List.of(1));
+        assertLeaveArrives(List.of(1), true);
     }
 
     @Test
-    @ExpectedToFail("three receipts end the offers of a leave")
     void lastEventsReachAnHonestMemberAlthoughThreeHostileOnesConfirmedThem() {
-        assertLeaveArrives(List.of(1, 4, 5));
+        assertLeaveArrives(List.of(1, 4, 5), true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastEventsReachAnHonestMemberAlthoughSixHostileOnesConfirmedThem(boolean behindNat) {
+        assertLeaveArrives(List.of(1, 4, 5, 6, 7, 8), behindNat);
     }
 
     /** Server 0 is honest. The leaving server reaches only {@code hostileIndexes} until the heal. */
-    private static void assertLeaveArrives(List<Integer> hostileIndexes) {
+    private static void assertLeaveArrives(List<Integer> hostileIndexes, boolean behindNat) {
         AttackFixture fixture = new AttackFixture(
                 1,
                 3 + hostileIndexes.size(),
@@ -35,7 +41,7 @@ class WithheldLeaveTest {
         Simulation simulation = fixture.simulation;
         SimulatedServer leaving = simulation.getServer(LEAVING_INDEX);
         leaving.kill();
-        leaving.setBehindNat(true);
+        leaving.setBehindNat(behindNat);
         leaving.setMetered(true);
         leaving.setSeeds(simulation.selectServers(1));
         leaving.start();

@@ -17,7 +17,6 @@ import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directory records reach every server after the connections that no room uses have closed. */
 class IdleDirectoryTest {
@@ -95,9 +94,8 @@ class IdleDirectoryTest {
         }
     }
 
-    /** The set-up joins each camp's room 20 s after all servers have started. About one seed in 40 fails. */
+    /** The set-up joins each camp's room 20 s after all servers have started. */
     @Test
-    @ExpectedToFail("a metered or distant server learns of a new server only with the next digest of the directory")
     void joinThroughANewServerSucceeds() {
         for (long seed = 1; seed <= 1000; seed++) {
             long currentSeed = seed;

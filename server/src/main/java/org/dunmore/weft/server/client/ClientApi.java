@@ -68,7 +68,7 @@ public final class ClientApi {
         directory.addRoutes(routes);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
-        new MembershipEndpoints(rooms, memberships, aliases).addRoutes(routes);
+        new MembershipEndpoints(routes, rooms, memberships, aliases).addRoutes();
         new SendEndpoints(routes, rooms, transactions, memberships, aliases, this::getView).addRoutes();
 
         Counter stream = new Counter(context.store(), "stream");

@@ -38,6 +38,8 @@ public final class Request {
     private @Nullable String tokenHash;
     private @Nullable BodySink bodySink;
     private int retainedBytes;
+    private boolean bodyEvictable;
+    private @Nullable MatrixException evictionError;
     private Executor executor = Runnable::run;
 
     public Request(HttpRequest head, byte[] body, InetAddress remoteAddress) {
@@ -143,8 +145,26 @@ public final class Request {
         return coding;
     }
 
+    /** Throws {@link MatrixException} if the body has been evicted. */
     public byte[] getBody() {
+        if (evictionError != null) {
+            throw evictionError;
+        }
         return body;
+    }
+
+    /** Lets other clients' requests evict the body while the handler waits. The handler must keep no part of it meanwhile. */
+    public void permitBodyEviction() {
+        bodyEvictable = true;
+    }
+
+    boolean isBodyEvictable() {
+        return bodyEvictable;
+    }
+
+    void evictBody(MatrixException error) {
+        body = new byte[0];
+        evictionError = error;
     }
 
     /**

@@ -141,8 +141,9 @@ public final class Router {
         String clientId = identifyClient(request);
         waitingBodies.requireCapacity(clientId, route.name, byteCount);
         CompletableFuture<Response> future = interceptor.interceptRequest(request, route.handler);
-        waitingBodies.addBytes(clientId, route.name, byteCount);
-        var _ = future.whenComplete((_, _) -> waitingBodies.addBytes(clientId, route.name, -byteCount));
+        WaitingBodies.Body body = new WaitingBodies.Body(request, clientId, route.name, byteCount);
+        waitingBodies.addBody(body);
+        var _ = future.whenComplete((_, _) -> waitingBodies.removeBody(body));
         return future;
     }
 

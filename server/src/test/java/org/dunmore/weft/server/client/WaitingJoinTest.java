@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Joins that wait for a room's history, and whose clients may have given up. */
 class WaitingJoinTest {
@@ -107,7 +106,6 @@ class WaitingJoinTest {
     }
 
     @Test
-    @ExpectedToFail("waiting joins fill the shared capacity and the reserve of their route")
     void waitingJoinsOfManyUsersBlockNoJoinWithALongReason() {
         for (int index = 0; index < 14; index++) {
             startJoinsUntilRefused(server.registerUser("u" + index), Math.clamp((8 << 20) >> index, 2100, 128 << 10));
@@ -121,14 +119,33 @@ class WaitingJoinTest {
     }
 
     @Test
-    @ExpectedToFail("the access token is checked only before the wait")
-    void logoutEndsAnEarlierJoin() {
-        CompletableFuture<Reply> join = bo.startRequest("POST", "/join/" + roomId, "{}");
+    void largestHolderLosesItsNewestJoinsWhenTheCapacityIsFull() {
+        String body = createPaddedBody(128 << 10);
+        List<CompletableFuture<Reply>> joins = IntStream.range(0, 128)
+                .mapToObj(_ -> bo.startRequest("POST", "/join/" + roomId, body))
+                .toList();
+        for (int index = 0; index < 3; index++) {
+            startJoinsUntilRefused(server.registerUser("u" + index), 128 << 10);
+        }
+        assertThat(joins).noneMatch(CompletableFuture::isDone);
+
+        ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
+
+        joins.getFirst().join().assertOk();
+        joins.getLast().join().assertError(429, "M_LIMIT_EXCEEDED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logoutEndsAnEarlierJoin(boolean isStateRequest) {
+        CompletableFuture<Reply> join = isStateRequest
+                ? bo.startRequest("PUT", "/rooms/" + roomId + "/state/m.room.member/" + bo.id, "{'membership':'join'}")
+                : bo.startRequest("POST", "/join/" + roomId, "{}");
         bo.post("/logout", "{}").assertOk();
 
         ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
 
-        assertThat(join).succeedsWithin(Duration.ofSeconds(30));
+        join.join().assertError(401, "M_UNKNOWN_TOKEN");
         assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
                 .isNotEqualTo(Membership.JOIN);
     }

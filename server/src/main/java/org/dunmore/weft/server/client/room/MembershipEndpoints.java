@@ -21,17 +21,19 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipEndpoints {
     private static final int MAX_CANDIDATE_SERVERS = 16;
 
+    private final SessionRouter routes;
     private final RoomAccess rooms;
     private final Memberships memberships;
     private final Aliases aliases;
 
-    public MembershipEndpoints(RoomAccess rooms, Memberships memberships, Aliases aliases) {
+    public MembershipEndpoints(SessionRouter routes, RoomAccess rooms, Memberships memberships, Aliases aliases) {
+        this.routes = routes;
         this.rooms = rooms;
         this.memberships = memberships;
         this.aliases = aliases;
     }
 
-    public void addRoutes(SessionRouter routes) {
+    public void addRoutes() {
         routes.getRouter()
                 .addRoute(
                         "GET",
@@ -63,15 +65,15 @@ public final class MembershipEndpoints {
                         rooms.listJoinedRooms(session.userId()).stream()
                                 .map(room -> room.getId().toString())
                                 .toList())));
-        addTargetedRoute(routes, "invite", Membership.INVITE, (_, _) -> {});
-        addTargetedRoute(routes, "ban", Membership.BAN, (_, _) -> {});
+        addTargetedRoute("invite", Membership.INVITE, (_, _) -> {});
+        addTargetedRoute("ban", Membership.BAN, (_, _) -> {});
         // Kick and unban author the same event, so each must refuse to act as the other.
-        addTargetedRoute(routes, "kick", Membership.LEAVE, (target, membership) -> {
+        addTargetedRoute("kick", Membership.LEAVE, (target, membership) -> {
             if (!Memberships.isPresent(membership)) {
                 throw MatrixException.createForbiddenError("user " + target + " is not in the room");
             }
         });
-        addTargetedRoute(routes, "unban", Membership.LEAVE, (target, membership) -> {
+        addTargetedRoute("unban", Membership.LEAVE, (target, membership) -> {
             if (membership != Membership.BAN) {
                 throw new MatrixException(403, "M_BAD_STATE", "user " + target + " is not banned");
             }
@@ -79,8 +81,7 @@ public final class MembershipEndpoints {
     }
 
     /** Adds an endpoint that sets the membership of {@code user_id}. {@code targetCheck} gets the current one. */
-    private void addTargetedRoute(
-            SessionRouter routes, String action, Membership newMembership, BiConsumer<String, Membership> targetCheck) {
+    private void addTargetedRoute(String action, Membership newMembership, BiConsumer<String, Membership> targetCheck) {
         routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/" + action, (request, session) -> {
             RoomId roomId = RoomAccess.parseRoomId(request);
             JsonFields body = JsonFields.parseBody(request);
@@ -97,6 +98,7 @@ public final class MembershipEndpoints {
 
     private CompletableFuture<Response> joinByIdOrAlias(Request request, Session session) {
         String target = request.getPathParameter("roomId");
+        request.permitBodyEviction();
         return target.startsWith("#")
                 ? memberships
                         .pendingJoins
@@ -114,8 +116,19 @@ public final class MembershipEndpoints {
                 .distinct()
                 .limit(MAX_CANDIDATE_SERVERS)
                 .toList();
-        CompletableFuture<Void> outcome =
-                memberships.joinRoom(roomId, session.userId(), candidateServers, parseReason(request));
+        // Validates the body, which is parsed again after the wait so that it can be evicted.
+        var _ = parseReason(request);
+        request.permitBodyEviction();
+        CompletableFuture<Void> outcome = memberships
+                .prepareJoin(roomId, session.userId(), candidateServers)
+                .thenAccept(room -> {
+                    routes.requireValidToken(session.tokenHash());
+                    String reason = parseReason(request);
+                    if (!RoomAccess.isJoined(room, session.userId())) {
+                        memberships.changeMembership(room, session.userId(), session.userId(), Membership.JOIN, reason);
+                    }
+                    memberships.confirmJoin(roomId, session.userId());
+                });
         memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);
         return outcome.thenApply(
                 _ -> Response.fromJson(JsonFields.createObject().put("room_id", roomId.toString())));

@@ -115,8 +115,10 @@ public final class SendEndpoints {
         boolean isOwnJoin = type.equals(EventTypes.MEMBER)
                 && stateKey.equals(sender)
                 && JsonFields.parseBody(request).getString("membership").equals(Membership.JOIN.getJsonValue());
+        request.permitBodyEviction();
         return (isOwnJoin ? memberships.prepareJoin(roomId, sender, List.of()) : rooms.prepareRoom(roomId))
                 .thenApply(room -> {
+                    routes.requireValidToken(session.tokenHash());
                     JsonFields content = JsonFields.parseBody(request);
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();

@@ -1,0 +1,16 @@
+# A source that sends nothing holds a join for minutes
+
+From the recorded bugs. A join whose only source accepted each subscription and sent no event had no response for over four minutes.
+
+**Cause.** The limit of 256 s without an event is meant for the largest pack on a slow link, but it also applied when no byte arrived.
+
+**Fix.** A join fails after 100 s without an event, plus the time that the received bytes take at 256 kbit/s. A trickle earns next to nothing.
+
+**Tests.** `HostileJoinSourceTest.joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent`. `joinReturnsToANamedServerThatHasBecomeReachable` required such a join to be waiting after 150 s, and now heals after 70 s.
+
+**Cost.** A join gets 502 if an honest source delays it for 100 s, or if one pack takes that long on a link far below 256 kbit/s. A hostile source that sends 256 kbit/s still gets the longer limit, since only a whole pack can be checked.
+
+## `Busy`
+
+Two suspicions were tested with `FalseDelayTest`, and neither is a bug. A source can claim a delay of 24 days, but that spares it only its suspension: delivery and a heal pass it within 15 s at every rank.
+A join ignores `Busy`, so it turns to the next source after 8 s. It returns to a delayed source, and succeeds after a delay of 45 s.
