@@ -10,5 +10,14 @@ Found by the record tester.
 
 **Cost.** None.
 
-**Still open.** A token holds two invites. A longer list is stored, and is lost with the disk (`threeInvitesThatEndedDuringAWipeEndInTheLeaveSection`, expected to fail).
-All 64 room IDs would make a token of 3 kB, against a documented 350 characters. Closing every returned room in which the user was once invited has not been tried.
+## More than two invites
+
+Found by the tester of the sync fixes. A token holds two invites. A longer list is stored, and was lost with the disk. All 64 room IDs would make a token of 3 kB, against a documented 350 characters.
+
+**Fix.** A token records that its list was lost. Its client then gets a `leave` for each invite that ends in a room on this disk, and for each entry of `EndedInvites`, which keeps a user's latest 64 withdrawn or answered invites from other servers.
+
+**Tests.** `ResumedClientTest.threeInvitesThatEndedDuringAWipeEndInTheLeaveSection` and `inviteOfALostListEndsOnceWheneverItsWithdrawalArrives`, and `EndedInviteTest`.
+
+**Cost.** The new table `ENDED_INVITES`, which d310361 ignores, and 4 bytes in such a token. Its client can get a `leave` for an invite that it never had.
+
+**Still open.** If the server confirmed the withdrawal of a remote invite before the loss, and the client had not synced since, no record of that invite remains.

@@ -1,9 +1,11 @@
-# Forward pages skip events after a restore
+# Forward pages skipped events after a restore
 
-Found by the tester of the sync fixes. Open.
+Found by the tester of the sync fixes.
 
-**Cause.** A `/messages` token has log positions but no boot. After a restore, events can return in another order, and those below the token's length count as read. `prev_batch` has the same fault.
+**Cause.** A `/messages` token had log positions but no boot. After a restore, events can return in another order, and those below the token's length counted as read. `prev_batch` had the same fault.
 
-**Plan.** Put the boot's ID in the token, and limit its positions as `Boots.limitToken` does for a sync token. This has not been tried.
+**Fix.** A token with a position names its boot, and `Boots.getSharedLength` limits its positions as for a sync token.
 
-**Test.** `ResumedClientTest.forwardPagesSkipNothingAfterARestore`, expected to fail.
+**Tests.** `ResumedClientTest.forwardPagesSkipNothingAfterARestore`, and the cases for a wipe and a restart.
+
+**Cost.** 14 characters in each such token. Pages repeat the events that a restore lost. Tokens of d310361 still work, without this protection.

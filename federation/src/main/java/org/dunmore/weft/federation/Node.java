@@ -343,6 +343,11 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public List<EndedInvite> listEndedInvites(String userId, int startNumber) {
+        return inviteInbox.listEndedInvites(userId, startNumber);
+    }
+
+    @Override
     public void deleteInvite(String userId, RoomId roomId) {
         inviteInbox.deleteInvite(userId, roomId);
     }

@@ -38,6 +38,12 @@ public interface RoomGateway {
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);
 
+    /** {@code number} counts the ended invites of one user. */
+    record EndedInvite(int number, RoomId roomId) {}
+
+    /** Returns the latest withdrawn or answered remote invites of {@code userId} from {@code startNumber} on, in order. */
+    List<EndedInvite> listEndedInvites(String userId, int startNumber);
+
     /** Deletes a remote invite, after the user has joined or declined. */
     void deleteInvite(String userId, RoomId roomId);
 

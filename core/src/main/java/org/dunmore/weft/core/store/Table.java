@@ -97,6 +97,7 @@ public enum Table {
     ERASED_THREAD_ROOTS(0x6B),
     SEARCH_FILTERS(0x6C),
     OMITTED_EVENTS(0x70),
+    ENDED_INVITES(0x71),
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),

@@ -48,6 +48,7 @@ public final class InviteInbox {
 
     private final NodeContext context;
     private final WithdrawnInvites withdrawnInvites;
+    private final EndedInvites endedInvites;
     private final Map<String, Integer> bytesByPeer = new HashMap<>();
     /** Lets the frequent request for a user without invites skip the store. It may have users who no longer have any. */
     private final Set<String> invitedUserIds = new HashSet<>();
@@ -58,6 +59,7 @@ public final class InviteInbox {
     public InviteInbox(NodeContext context) {
         this.context = context;
         withdrawnInvites = new WithdrawnInvites(context);
+        endedInvites = new EndedInvites(context.store());
         context.store().scanPrefix(Table.INBOUND_INVITES.createKey(), (key, value) -> {
             invitedUserIds.add(new ByteReader(key, 1, key.length).readTrustedString());
             bytesByPeer.merge(getInvitingServer(decodeInvite(value)), value.length, Integer::sum);
@@ -110,10 +112,15 @@ public final class InviteInbox {
                 .toList();
     }
 
+    public List<RoomGateway.EndedInvite> listEndedInvites(String userId, int startNumber) {
+        return endedInvites.listInvites(userId, startNumber);
+    }
+
     public void deleteInvite(String userId, RoomId roomId) {
         List<StoredInvite> invites = invitedUserIds.contains(userId) ? listStoredInvites(userId, roomId) : List.of();
         invites.forEach(this::removeStoredInvite);
         if (!invites.isEmpty()) {
+            endedInvites.addInvite(userId, roomId);
             listeners.forEach(listener -> listener.accept(userId));
         }
     }
@@ -225,6 +232,9 @@ public final class InviteInbox {
     /** Any server may withdraw an invite, because only one that could read the room knows the invite's event ID. */
     private InviteStatus withdrawInvite(String peerName, Invite withdrawal) {
         String userId = getInvitee(withdrawal);
+        if (hasAccount.test(userId) && !withdrawnInvites.isWithdrawn(withdrawal.roomId(), withdrawal.eventId())) {
+            endedInvites.addInvite(userId, withdrawal.roomId());
+        }
         withdrawnInvites.addWithdrawal(peerName, withdrawal.roomId(), withdrawal.eventId());
         findStoredCopy(withdrawal).ifPresent(this::removeStoredInvite);
         listeners.forEach(listener -> listener.accept(userId));

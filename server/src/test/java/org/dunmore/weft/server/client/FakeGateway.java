@@ -60,6 +60,11 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
+    public List<EndedInvite> listEndedInvites(String userId, int startNumber) {
+        return List.of();
+    }
+
+    @Override
     public List<RemoteInvite> getInvites(String userId) {
         return hidesInvites ? List.of() : invitesByUser.getOrDefault(userId, List.of());
     }

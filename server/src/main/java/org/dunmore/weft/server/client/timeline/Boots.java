@@ -80,6 +80,16 @@ final class Boots {
         return new Boot(bootId, reader.readInt(), reader.readBytes(KEY_BYTES));
     }
 
+    /** Returns the length of the prefix of the room's log that is the same here as in the boot {@code bootId}. */
+    int getSharedLength(long bootId, Room room) {
+        if (bootId == currentBoot.id) {
+            return Integer.MAX_VALUE;
+        }
+        Boot boot = findBoot(bootId);
+        Lengths lengths = boot == null ? null : findLengths(room.getNumber(), boot.index + 1);
+        return lengths == null ? 0 : lengths.eventCount;
+    }
+
     /** Returns {@code token} without what the earlier {@code boot} wrote and this disk lacks. */
     SyncToken limitToken(SyncToken token, Boot boot) {
         long endNumber = 0;
@@ -111,7 +121,8 @@ final class Boots {
                 token.latestJoinTimestamp(),
                 hasLostData ? token.latestJoinTimestamp() : token.replayTimestamp(),
                 pendingRooms,
-                token.invites());
+                token.invites(),
+                hasLostData ? token.rewindEndedInvites() : token.endedInviteNumber());
     }
 
     private static @Nullable RoomCursor limitCursor(@Nullable RoomCursor cursor, Lengths lengths) {

@@ -44,7 +44,7 @@ final class HistoryEndpoints {
                 ? HistoryToken.fromLogPosition(
                         direction.equals("b") ? reader.getRoom().getLength() : 0)
                 : from;
-        String startText = Objects.requireNonNullElse(request.findQueryParameter("from"), start.toString());
+        String startText = Objects.requireNonNullElse(request.findQueryParameter("from"), start.formatToken(reader));
         return runScans(request, reader, List.of(scan))
                 .thenApply(latestReader -> renderMessages(latestReader, startText, scan, filter));
     }
@@ -80,8 +80,8 @@ final class HistoryEndpoints {
                 filter);
         return runScans(request, reader, List.of(before, after)).thenApply(latestReader -> {
             JsonOutput output = new JsonOutput(4096).beginObject();
-            output.writeString("start", before.getCursor().toString())
-                    .writeString("end", after.getCursor().toString());
+            output.writeString("start", before.getCursor().formatToken(latestReader))
+                    .writeString("end", after.getCursor().formatToken(latestReader));
             latestReader.writeRoomEvent(
                     Aggregations.bundleAggregations(latestReader, event), output.writeName("event"));
             latestReader.writeRoomEvents("events_before", before.getEvents(), output);
@@ -144,7 +144,7 @@ final class HistoryEndpoints {
         JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
         // nheko discards a page without "end", so only an empty page ends the history.
         if (!scan.isExhausted() || !scan.getEvents().isEmpty()) {
-            output.writeString("end", scan.getCursor().toString());
+            output.writeString("end", scan.getCursor().formatToken(reader));
         }
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
         if (filter.lazyLoadMembers() && reader.access().canReadRoom()) {

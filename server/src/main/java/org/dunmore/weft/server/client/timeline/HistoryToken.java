@@ -26,7 +26,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
     static final HistoryToken UNBOUNDED = fromLogPosition(NO_BOUND);
 
     private static final Pattern SYNTAX =
-            Pattern.compile("h(?:([ab])([\\w-]{43}))?(?:\\.([0-9]{1,9}))?(?:-([0-9]{1,9}))?");
+            Pattern.compile("h(?:([ab])([\\w-]{43}))?(?:\\.([0-9]{1,9}))?(?:-([0-9]{1,9}))?(?:_([0-9a-z]{1,13}))?");
 
     HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound) {
         this(anchor, beforeAnchor, logBound, NO_BOUND);
@@ -50,14 +50,18 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
             if (matcher.matches()) {
                 EventId anchor = matcher.group(2) == null ? null : EventId.parse("$" + matcher.group(2));
                 if (anchor == null || reader.getRoom().findPosition(anchor) >= 0) {
-                    return new HistoryToken(
+                    HistoryToken token = new HistoryToken(
                             anchor,
                             "b".equals(matcher.group(1)),
                             parseBound(matcher.group(3)),
                             parseBound(matcher.group(4)));
+                    return matcher.group(5) == null
+                            ? token
+                            : token.limitPositions(
+                                    Long.parseUnsignedLong(matcher.group(5), Character.MAX_RADIX), reader);
                 }
             }
-        } catch (MalformedDataException e) {
+        } catch (MalformedDataException | NumberFormatException e) {
             throw createRefusal(parameterName);
         }
         throw createRefusal(parameterName);
@@ -74,6 +78,16 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
                 ? EarlierJoins.hasReturnedJoin(room, reader.viewer().userId(), version, token)
                 : position == 0;
         return awaitsReplay ? UNBOUNDED : fromLogPosition(position);
+    }
+
+    /** Limits the positions to the part of the log that this disk shares with the boot {@code bootId}, as for a sync token. */
+    private HistoryToken limitPositions(long bootId, RoomReader reader) {
+        int sharedLength = reader.services().tokens().getBoots().getSharedLength(bootId, reader.getRoom());
+        return new HistoryToken(
+                anchor,
+                beforeAnchor,
+                sharedLength == 0 ? NO_BOUND : Math.min(logBound, sharedLength),
+                Math.min(readLength, sharedLength));
     }
 
     private static int parseBound(@Nullable String digits) {
@@ -103,14 +117,18 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
         });
     }
 
-    @Override
-    public String toString() {
+    /** Returns the text for a client. A token with a position also names the boot whose log that refers to. */
+    String formatToken(RoomReader reader) {
+        long bootId = reader.services().tokens().getBoots().getCurrentBoot().id();
         return "h"
                 + (anchor == null
                         ? ""
                         : (beforeAnchor ? "b" : "a") + anchor.toString().substring(1))
                 + (logBound == NO_BOUND ? "" : "." + logBound)
-                + (readLength == NO_BOUND ? "" : "-" + readLength);
+                + (readLength == NO_BOUND ? "" : "-" + readLength)
+                + (logBound == NO_BOUND && readLength == NO_BOUND
+                        ? ""
+                        : "_" + Long.toUnsignedString(bootId, Character.MAX_RADIX));
     }
 
     private static MatrixException createRefusal(String parameterName) {

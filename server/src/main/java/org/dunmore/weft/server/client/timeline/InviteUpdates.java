@@ -113,6 +113,10 @@ final class InviteUpdates {
                         .toList();
     }
 
+    boolean hasInvite(RoomId roomId) {
+        return invites.containsKey(roomId);
+    }
+
     boolean isEmpty() {
         return newInvites.isEmpty();
     }

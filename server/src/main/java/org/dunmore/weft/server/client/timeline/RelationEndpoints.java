@@ -41,7 +41,7 @@ final class RelationEndpoints {
         }
         HistoryToken from = HistoryToken.fromRequest(request, "from", reader);
         if (!from.equals(HistoryToken.UNBOUNDED)) {
-            output.writeString("prev_batch", from.toString());
+            output.writeString("prev_batch", from.formatToken(reader));
         }
         PageSelector page = new PageSelector(
                 reader, from, HistoryToken.fromRequest(request, "to", reader), backward, parseLimit(request));
@@ -105,7 +105,7 @@ final class RelationEndpoints {
                 } else if (searching) {
                     searching = search.offerCandidates(reader, page);
                 } else if (!writeNextEvent(reader)) {
-                    return finishResponse();
+                    return finishResponse(reader);
                 }
             } while (System.nanoTime() - startNanos < WorkQueue.TURN_NANOS);
             return null;
@@ -121,11 +121,11 @@ final class RelationEndpoints {
             return position >= 0;
         }
 
-        private Response finishResponse() {
+        private Response finishResponse(RoomReader reader) {
             output.endArray();
             HistoryToken nextToken = page.findNextToken();
             if (nextToken != null) {
-                output.writeString("next_batch", nextToken.toString());
+                output.writeString("next_batch", nextToken.formatToken(reader));
             }
             return Response.fromJson(output.endObject().getBytes().toByteArray());
         }

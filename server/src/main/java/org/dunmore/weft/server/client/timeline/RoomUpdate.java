@@ -273,7 +273,7 @@ final class RoomUpdate {
         output.endArray().endObject();
         output.beginObject("timeline")
                 .writeBoolean("limited", limited)
-                .writeString("prev_batch", previousBatch.toString())
+                .writeString("prev_batch", previousBatch.formatToken(reader))
                 .beginArray("events");
         int index = 0;
         for (WholeChunk chunk : chunks) {

@@ -135,8 +135,8 @@ final class SearchResponse {
             HistoryScan before = contextScans.getFirst();
             HistoryScan after = contextScans.getLast();
             output.beginObject("context")
-                    .writeString("start", before.getCursor().toString())
-                    .writeString("end", after.getCursor().toString());
+                    .writeString("start", before.getCursor().formatToken(reader))
+                    .writeString("end", after.getCursor().formatToken(reader));
             reader.writeRoomEvents("events_before", before.getEvents(), output);
             reader.writeRoomEvents("events_after", after.getEvents(), output);
             if (context.includeProfile()) {

@@ -49,6 +49,9 @@ final class SyncBatch {
     /** The rooms that are or will be in the section {@code join} or {@code leave}. */
     private final Set<RoomId> timelineRoomIds = new HashSet<>();
 
+    /** The rooms with an ended invite that the client may list, although its token does not. */
+    private final Set<RoomId> endedInviteRoomIds = new HashSet<>();
+
     private final SyncResponse response;
 
     /** The last room that was read, until its unread count is complete. */
@@ -56,6 +59,7 @@ final class SyncBatch {
 
     private long deadlineNanos;
     private long latestJoinTimestamp;
+    private int endedInviteNumber;
     private boolean hasBacklog;
 
     private record PlannedRoom(SyncRoom room, RoomProgress progress, int backlog) {}
@@ -80,6 +84,7 @@ final class SyncBatch {
                 ? RoomUpdate.TYPICAL_CHUNK_BYTES
                 : services.pageSizes().getMaxBytes(viewer);
         latestJoinTimestamp = since.latestJoinTimestamp();
+        endedInviteNumber = since.endedInviteNumber();
         registry.updateMemberships(user);
         changeNumber = registry.getChangeLog().issueNumber();
         streamPosition = services.userData().getStreamPosition();
@@ -130,7 +135,8 @@ final class SyncBatch {
                 latestJoinTimestamp,
                 since.replayTimestamp(),
                 pendingRooms,
-                response.invites.selectInvites());
+                response.invites.selectInvites(),
+                endedInviteNumber);
     }
 
     /** Returns whether a request with the next token would find work without a new event. */
@@ -207,6 +213,9 @@ final class SyncBatch {
                 && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since)) {
             cursor = RoomCursor.START;
         }
+        if (since.hasUnknownInvites() && hasEndedInvite(access, version) && !reader.isForgotten()) {
+            endedInviteRoomIds.add(reader.getRoom().getId());
+        }
         if (join == null) {
             if (cursor != null) {
                 timelineRoomIds.add(reader.getRoom().getId());
@@ -221,6 +230,26 @@ final class SyncBatch {
         } else {
             startRoom(planned, reader, join, version);
         }
+    }
+
+    /** Returns whether the user's member event ends an invite or a knock, and reached this disk after {@code version}. */
+    private static boolean hasEndedInvite(ReadAccess access, ChangeLog.RoomVersion version) {
+        StateEvent member = access.getMemberEvent();
+        if (member == null
+                || member.getPosition() < version.length()
+                || (member.getMembership() != Membership.LEAVE && member.getMembership() != Membership.BAN)) {
+            return false;
+        }
+        // A ban and an unban may follow the invite in the same update.
+        for (StateEvent earlier = member.getReplacedEvent(); earlier != null; earlier = earlier.getReplacedEvent()) {
+            if (earlier.getMembership() == Membership.INVITE || earlier.getMembership() == Membership.KNOCK) {
+                return true;
+            }
+            if (earlier.getMembership() == Membership.JOIN || earlier.getPosition() < version.length()) {
+                break;
+            }
+        }
+        return false;
     }
 
     /** Reads a room that the user has joined at some time, and that the client does not list as joined. */
@@ -350,8 +379,15 @@ final class SyncBatch {
                 response.invites.addRemoteInvite(invite);
             }
         }
-        for (RoomId roomId : response.invites.getEndedRoomIds()) {
-            if (reportsInvitesOf(roomId)) {
+        if (since.hasUnknownInvites()) {
+            for (RoomGateway.EndedInvite invite : registry.listEndedInvites(user, endedInviteNumber)) {
+                endedInviteRoomIds.add(invite.roomId());
+                endedInviteNumber = invite.number() + 1;
+            }
+        }
+        endedInviteRoomIds.addAll(response.invites.getEndedRoomIds());
+        for (RoomId roomId : endedInviteRoomIds) {
+            if (reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId)) {
                 closeRoom(roomId);
             }
         }

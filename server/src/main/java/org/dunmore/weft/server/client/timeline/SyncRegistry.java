@@ -168,6 +168,10 @@ final class SyncRegistry {
         return invites;
     }
 
+    List<RoomGateway.EndedInvite> listEndedInvites(SyncUser user, int startNumber) {
+        return context.gateway().listEndedInvites(user.userId, startNumber);
+    }
+
     void handleAccountData(String userId, @Nullable RoomId roomId) {
         Room room = roomId == null ? null : context.rooms().findRoom(roomId);
         if (room != null && room.getStateGraph().namesUser(userId)) {

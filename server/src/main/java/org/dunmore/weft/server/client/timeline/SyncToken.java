@@ -14,6 +14,8 @@ import org.dunmore.weft.core.event.RoomId;
  *     that the user joined up to then is sent from its start when it reappears
  * @param pendingRooms by room number, the rooms that the last response did not complete
  * @param invites for each room with a pending invite or knock, the hash code of that event's ID
+ * @param endedInviteNumber {@link #ALL_INVITES_KNOWN}, unless the stored {@code invites} of an earlier token were lost. The
+ *     client is then told of every invite that ends, and has been told of the remote ones below this number
  */
 record SyncToken(
         Kind kind,
@@ -22,11 +24,15 @@ record SyncToken(
         long latestJoinTimestamp,
         long replayTimestamp,
         Map<Integer, RoomProgress> pendingRooms,
-        Map<RoomId, Integer> invites) {
+        Map<RoomId, Integer> invites,
+        int endedInviteNumber) {
     /** The change number of an initial sync. The number 0 is that of an empty disk. */
     static final long INITIAL_NUMBER = -1;
 
-    static final SyncToken INITIAL = new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of());
+    static final int ALL_INVITES_KNOWN = -1;
+
+    static final SyncToken INITIAL =
+            new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of(), ALL_INVITES_KNOWN);
 
     /** The heap that an entry of {@code pendingRooms} or {@code invites} takes. */
     private static final int ENTRY_BYTES = 128;
@@ -54,6 +60,15 @@ record SyncToken(
         return cursor != null
                 ? cursor.position()
                 : changeLog.getVersion(roomNumber, number).length();
+    }
+
+    boolean hasUnknownInvites() {
+        return endedInviteNumber != ALL_INVITES_KNOWN;
+    }
+
+    /** Returns the {@code endedInviteNumber} for a disk that may reuse the numbers of this token. */
+    int rewindEndedInvites() {
+        return hasUnknownInvites() ? 0 : ALL_INVITES_KNOWN;
     }
 
     int estimateRetainedBytes() {

@@ -35,6 +35,10 @@ final class SyncTokens {
         mac = createMac(boots.getCurrentBoot().key());
     }
 
+    Boots getBoots() {
+        return boots;
+    }
+
     static boolean hasTokenPrefix(String text) {
         return !text.isEmpty() && (text.charAt(0) == PREFIX || text.charAt(0) == CURSOR_LIST_PREFIX);
     }
@@ -57,6 +61,9 @@ final class SyncTokens {
             roomId.write(section);
             section.writeInt(hash);
         });
+        if (token.hasUnknownInvites()) {
+            section.writeInt(token.endedInviteNumber());
+        }
         sections.writeSection(viewer.userId(), section.toByteArray(), writer);
         writer.writeBytes(computeTag(mac, viewer, writer.getBuffer(), writer.size()));
         return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
@@ -88,7 +95,14 @@ final class SyncTokens {
         if (boot == null) {
             long joinTimestamp = token.latestJoinTimestamp();
             return new SyncToken(
-                    SyncToken.Kind.ROLLED_BACK, 0, 0, joinTimestamp, joinTimestamp, Map.of(), token.invites());
+                    SyncToken.Kind.ROLLED_BACK,
+                    0,
+                    0,
+                    joinTimestamp,
+                    joinTimestamp,
+                    Map.of(),
+                    token.invites(),
+                    token.rewindEndedInvites());
         }
         requireTag(tag, computeTag(createMac(boot.key()), viewer, bytes, taggedLength));
         return boots.limitToken(token, boot);
@@ -105,8 +119,12 @@ final class SyncTokens {
         byte[] inviteBytes = sections.readSection(viewer.userId(), reader);
         Map<RoomId, Integer> invites = new HashMap<>();
         ByteReader inviteReader = new ByteReader(inviteBytes == null ? new byte[0] : inviteBytes);
-        while (inviteReader.getRemaining() > 0) {
+        while (inviteReader.getRemaining() > Integer.BYTES) {
             invites.put(RoomId.read(inviteReader), inviteReader.readInt());
+        }
+        int endedInviteNumber = inviteBytes == null ? 0 : SyncToken.ALL_INVITES_KNOWN;
+        if (inviteReader.getRemaining() > 0) {
+            endedInviteNumber = Math.max(0, inviteReader.readInt());
         }
         if (roomBytes == null) {
             return new SyncToken(
@@ -116,7 +134,8 @@ final class SyncTokens {
                     latestJoinTimestamp,
                     latestJoinTimestamp,
                     Map.of(),
-                    invites);
+                    invites,
+                    endedInviteNumber);
         }
         Map<Integer, RoomProgress> pendingRooms = new HashMap<>();
         ByteReader roomReader = new ByteReader(roomBytes);
@@ -130,7 +149,8 @@ final class SyncTokens {
                 latestJoinTimestamp,
                 replayTimestamp,
                 pendingRooms,
-                invites);
+                invites,
+                endedInviteNumber);
     }
 
     private static SyncToken readCursorList(ByteReader reader) {
@@ -147,7 +167,15 @@ final class SyncTokens {
         for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
             invites.put(RoomId.read(reader), reader.readInt());
         }
-        return new SyncToken(SyncToken.Kind.CURSOR_LIST, 0, 0, latestJoinTimestamp, replayTimestamp, rooms, invites);
+        return new SyncToken(
+                SyncToken.Kind.CURSOR_LIST,
+                0,
+                0,
+                latestJoinTimestamp,
+                replayTimestamp,
+                rooms,
+                invites,
+                SyncToken.ALL_INVITES_KNOWN);
     }
 
     private static byte[] computeTag(Mac mac, Viewer viewer, byte[] bytes, int length) {

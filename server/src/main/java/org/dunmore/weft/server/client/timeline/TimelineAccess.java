@@ -41,7 +41,7 @@ public final class TimelineAccess {
         StateEvent join = reader.access().findLatestJoin();
         readPosition = Math.max(readPosition, join == null ? -1 : join.getPosition());
         return HistoryToken.fromLogPosition(findLastOwnMessage(readPosition) + 1)
-                .toString();
+                .formatToken(reader);
     }
 
     /** Returns the position of the user's last message of the main timeline above {@code readPosition}, or else {@code readPosition}. */

@@ -8,8 +8,10 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.RoomGateway;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Clients that continue with an old token of /sync or /messages. */
@@ -71,9 +73,35 @@ class ResumedClientTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a token refers to a stored list of more than two invites, which the wipe destroys")
     void threeInvitesThatEndedDuringAWipeEndInTheLeaveSection() {
         assertInvitesEndAfterAWipe(3);
+    }
+
+    /** The withdrawals arrive after the client's first sync on the restored disk. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inviteOfALostListEndsOnceWheneverItsWithdrawalArrives(boolean isRemote) {
+        TestUser dave = west.getUser("dave");
+        MemoryStore backup = west.copyStore();
+        List<RoomId> roomIds = List.of(creator.createRoom(bob), creator.createRoom(bob), creator.createRoom(bob));
+        roomIds.forEach(roomId -> creator.setMembership(roomId, dave, "invite"));
+        SyncClient client = new SyncClient(dave, roomIds.getFirst());
+        SyncClient pendingClient = new SyncClient(dave, roomIds.getLast());
+        creator.setMembership(roomIds.getFirst(), dave, "leave");
+        roomIds.forEach(roomId -> east.pullFrom(west, roomId));
+        west.restartServer(backup);
+        client.catchUp();
+        west.restartServer(west.copyStore());
+        if (isRemote) {
+            west.endedInvites = List.of(new RoomGateway.EndedInvite(0, roomIds.getFirst()));
+        } else {
+            roomIds.forEach(roomId -> west.pullFrom(east, roomId));
+        }
+        pendingClient.catchUp();
+
+        assertThat(client.catchUp()).isOne();
+        assertThat(client.section).isEqualTo("leave");
+        assertThat(pendingClient.section).isEqualTo("invite");
     }
 
     @Test
@@ -125,9 +153,28 @@ class ResumedClientTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a /messages token has a log position, but not the boot whose log that is")
+    void forwardPagesRepeatNothingAfterARestart() {
+        List<String> texts = new ArrayList<>(alice.sendTexts(room, "read", 5));
+        List<JsonNode> events = new ArrayList<>();
+        String token = readForward("", 30, events);
+        west.restartServer(west.copyStore());
+        texts.addAll(alice.sendTexts(room, "new", 5));
+        readForward(token, 30, events);
+
+        assertThat(TestUser.listTexts(events)).isEqualTo(texts);
+    }
+
+    @Test
     void forwardPagesSkipNothingAfterARestore() {
-        MemoryStore backup = west.copyStore();
+        assertForwardPagesSkipNothing(west.copyStore());
+    }
+
+    @Test
+    void forwardPagesSkipNothingAfterAWipe() {
+        assertForwardPagesSkipNothing(new MemoryStore());
+    }
+
+    private void assertForwardPagesSkipNothing(MemoryStore backup) {
         TestServer lateSource = east.forkServer();
         List<String> lateTexts = lateSource.getUser("bob").sendTexts(room, "late", 5);
         east.wallMillis = lateSource.wallMillis + 1000;

@@ -50,6 +50,7 @@ final class TestServer implements TimeSource, CommitGate {
     final List<FakeOriginProbe> probes = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
     Runnable beforeNextTasks = () -> {};
+    List<RoomGateway.EndedInvite> endedInvites = List.of();
     KeyValueStore store;
     RoomRegistry rooms;
     TimelineApi api;
@@ -207,6 +208,10 @@ final class TestServer implements TimeSource, CommitGate {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getCatchUpState" -> catchUpState;
                     case "getInvites" -> remoteInvites;
+                    case "listEndedInvites" ->
+                        endedInvites.stream()
+                                .filter(invite -> invite.number() >= (int) arguments[1])
+                                .toList();
                     case "getRecovery" -> new FinishedRecovery();
                     case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
                     case "prepareSend" -> awaitDurable();
