@@ -50,7 +50,15 @@ So this is a conflict between two promises, and Weft keeps the one of erasure. I
 An event cites its room's events, and a wiped server has none. If every holder withholds them, the server can build no event that any other would accept, so a send
 can only fail. A holder behind a slow link looks the same for any fixed time, so 403 could be wrong, and the retryable 503 is the one true answer.
 
-This does not cover a room that an honest member in contact holds. The checker does not tell the two apart, which is a bug of the checker.
+This does not cover a room that an honest member in contact holds.
+
+## A wiped server without seeds
+
+The first server of a federation has an empty disk, a key and no seed, and no peer may ever dial it. It must answer its users (P3). A wiped server without seeds has the same disk, configuration
+and input until a peer dials it, and it has no address to ask. Its peers can be cut off for any time, so for every wait there is a run in which it lists no rooms although it had some.
+A mark outside the data directory would tell it of the loss, but not whom to ask: it would be one side of a split, which lists the rooms that it has.
+
+This ends with the first contact (`UnreportedRoomTest.wipedServerWithoutSeedsAnswersOnlyWithItsRoomsFromItsFirstContact`). A seed in each server's configuration avoids it.
 
 ## A retry while no holder of its tag is reachable
 
