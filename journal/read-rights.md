@@ -39,4 +39,4 @@ I expected failures, and 6,000 seeds had none. To see that the check can fail, I
 
 A change of timing then made `RemovalDuringCatchUpTest` fail: a kick traveled in one pack with 4,095 later messages, the pack kept only the last signature, and the only member in contact could not prove the kick.
 Keeping signatures at every state event had been rejected for its cost in a heal. `PackBuilder` now keeps them only at a leave or ban of a server that is not joined, which is rare and needs no resolution.
-The exemption remains for a join that resolution drops, and for a kick whose past is not a prefix of the sender's log.
+The exemption remains for a join that resolution drops because of another event than a join rule, and for a kick whose past is not a prefix of the sender's log.

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +161,8 @@ public final class PackBuilder {
         int[] externalPositions = externalSet.toIntArray();
 
         BitSet extended = new BitSet(events.size());
-        // The chains' signatures at a removal are kept, because the removed server may not read the later ones.
+        // The chains' signatures at a removal, or at a join rule that may drop a join, are kept, because the removed
+        // server may not read the later ones.
         int removalIndex = -1;
         for (int index = 0; index < events.size(); index++) {
             int previousIndex = events.get(index).getSequence() > 1
@@ -169,7 +171,9 @@ public final class PackBuilder {
             if (previousIndex > removalIndex) {
                 extended.set(previousIndex);
             }
-            if (events.get(index).isState() && room.getServers().mayBeRemoval(events.get(index))) {
+            if (events.get(index).isState()
+                    && (room.getServers().mayBeRemoval(events.get(index))
+                            || events.get(index).getBody().type().equals(EventTypes.JOIN_RULES))) {
                 removalIndex = index;
             }
         }

@@ -7,7 +7,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server does not learn of a room, a removal or a server although a peer that it can reach knows of it. */
 class UnreportedRoomTest {
@@ -37,7 +36,6 @@ class UnreportedRoomTest {
 
     /** Server 1 receives the join rule in one pack with a later message, and is then the only member in contact. */
     @Test
-    @ExpectedToFail("the member has the signature only on a later event, which a removed server may not read")
     void serverLearnsOfItsDroppedJoinFromAMemberThatLacksTheSignature() {
         Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         Simulation simulation = fixture.simulation();
