@@ -11,14 +11,13 @@ and a page could pass a lifted event before the list reached it. The one test re
 
 - `OmittedEvents` records an event when this server omits it for a provisional seal. When the seal leaves the state, for any reason, each record becomes one entry of `Retractions` and is deleted.
 - Each seal's sweep stores how much of the log could have been shown before it. Only a later event is sent. An earlier one causes a [limited timeline](bug-lifted-message-stays-redacted.md).
-- A page or window does not advance until the client has all entries. So lifted messages also precede the page's later events.
+- A page or window does not advance until the client has all entries. So lifted messages also precede the page's later events, and a cursor that lies beyond an entry's log length, as after a rejoin, skips it.
 
 ## Tests
 
 `AutoSealTest.liftRepeatsNoMessageThatWasNeverVoidOnTheReadersServer`, and `LiftedSealSyncTest`: concurrent lifts, a lift of several pages, a rejoin, and random orders of seals, syncs and restarts.
 
-## Cost and limits
+## Cost
 
 - One row for each omitted event, in the new table `OMITTED_EVENTS`, and trailing fields in `RETRACTIONS` and `SEAL_SWEEPS`. d310361 ignores all three.
 - A room's new messages wait for a client's backlog of synthetic redactions.
-- By reading, not reproduced: a client that rejoins a room with over 300 synthetic redactions reads the rest of the list in pages, and can get an earlier lifted message again.

@@ -34,7 +34,6 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 
 | Bug | Test | Result |
 |---|---|---|
-| An automatic seal of an honest user | `HonestSealFaultTest.slowReturnOfOwnLostEventsVoidsNothing` | A restored server fetches its own lost events for about 25 minutes, and its muted user posts meanwhile. `EvasionEvidence.recordHoldings` counts only other origins' events as progress; with those in the backlog the same run passes. Found by seed 42 of `randomFaultsVoidNothing`, which also needs sends on a full disk that a real server refuses |
 | Any server can replace an invite | `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt` | Only the forged invite is listed |
 | A revoked key signs valid events | `UntrustedClaimTest.relayDeliversNoEventThatAKeySignedAfterItsRevocation` | A server that holds the revocation accepts the event from a relay |
 | Descriptors choose dial targets | `UntrustedClaimTest.descriptorOfARemoteServerCausesNoDialToLoopback` | The node asks for dials to a loopback address. A fix in the transport would need a test there |

@@ -163,6 +163,14 @@ public final class PackImport {
             room.getTexts().storeBlock(startPosition, textBlock);
         }
         LogRange range = registry.appendRows(room, rows);
+        for (ServerKey key : events.origins.keySet()) {
+            Origin origin = room.getChains().findOrigin(key);
+            if (origin != null
+                    && origin.getCertificate().name().equals(registry.getServerName())
+                    && origin.branches.stream().anyMatch(branch -> branch.headPosition >= startPosition)) {
+                room.markOwnEventsRecovered();
+            }
+        }
         for (Branch tip : room.getChains().getTips()) {
             if (tip.headPosition >= startPosition
                     && tip.origin.branches.size() > 1

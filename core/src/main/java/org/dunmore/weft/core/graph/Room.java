@@ -38,6 +38,7 @@ public final class Room {
     private @Nullable PackImport pendingImport;
     private IntConsumer packInvalidator = _ -> {};
     private int structuredEndPosition;
+    private boolean hasRecoveredOwnEvents;
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
     Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
@@ -202,6 +203,15 @@ public final class Room {
     /** Returns the state frontier of all stored events. Frontier IDs are stable across restarts. */
     public int getCurrentFrontier() {
         return currentFrontier;
+    }
+
+    /** Returns whether an import since the start had events that this server wrote and lost. */
+    public boolean hasRecoveredOwnEvents() {
+        return hasRecoveredOwnEvents;
+    }
+
+    void markOwnEventsRecovered() {
+        hasRecoveredOwnEvents = true;
     }
 
     public RoomState getState(int frontier) {

@@ -71,6 +71,7 @@ final class EvasionEvidence {
     private boolean isOffering;
     private boolean hasAnswer;
     private boolean holdsChange;
+    private boolean hasRecoveredOwnEvents;
     private long answerConnectionId = -1;
     private long receivedEventCount;
 
@@ -169,6 +170,7 @@ final class EvasionEvidence {
     private void recordHoldings(OriginProbe.Holdings holdings) {
         hasAnswer = true;
         answerConnectionId = holdings.connectionId();
+        hasRecoveredOwnEvents = holdings.hasRecoveredOwnEvents();
         holdsChange = false;
         missingHeadIds.clear();
         holdings.headIds().stream().filter(headId -> !examineHead(headId)).forEach(missingHeadIds::add);
@@ -245,8 +247,8 @@ final class EvasionEvidence {
         if (isContradiction) {
             contradictionCount++;
         }
-        // Bundles and other servers can return lost events in any number of parts, without an act of their origin.
-        if (isContradiction && isContradictionDirect) {
+        // Bundles and other servers can return lost events in any number of parts, also through their origin.
+        if (isContradiction && isContradictionDirect && !hasRecoveredOwnEvents) {
             directContradictionCount++;
             contradictionPoll = pollIndex;
         }

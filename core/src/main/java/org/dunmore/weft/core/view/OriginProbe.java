@@ -17,8 +17,13 @@ public interface OriginProbe {
      *
      * @param headIds the events that the server holds with all their ancestors
      * @param receivedEventCount how many of this server's events it holds, without its own that followed the probe's creation
+     * @param hasRecoveredOwnEvents whether it reports that events which it had lost have returned since its start
      */
-    record Holdings(long connectionId, List<EventId> headIds, long receivedEventCount) {}
+    record Holdings(long connectionId, List<EventId> headIds, long receivedEventCount, boolean hasRecoveredOwnEvents) {
+        public Holdings(long connectionId, List<EventId> headIds, long receivedEventCount) {
+            this(connectionId, headIds, receivedEventCount, false);
+        }
+    }
 
     /** Offers the event and requests the server's heads, repeatedly and on each new connection, until {@link #stopOffer}. */
     void startOffer();

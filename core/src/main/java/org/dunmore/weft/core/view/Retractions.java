@@ -60,7 +60,8 @@ public final class Retractions {
         TIMELINE_RESET
     }
 
-    /** An entry of the list. The cause is a seal, a redaction, or the target itself if it is erased or no longer void. */
+    /** An entry of the list. The cause is a seal, a redaction, or the target itself if it is erased. For a lifted event it is
+     * the last event of the log at the time of the entry, which no cursor passes before it has read the entry. */
     public record Retraction(int targetPosition, int causePosition, Kind kind) {
         public Retraction(int targetPosition, int causePosition) {
             this(targetPosition, causePosition, Kind.REDACTION);
@@ -230,7 +231,9 @@ public final class Retractions {
                 omittedEvents.putOmission(new Omission(sealPosition, position, omission.mayHaveBeenShown()));
             } else if (!seals.isVoid(event, event.getSender())) {
                 appendRetraction(new Retraction(
-                        position, position, omission.mayHaveBeenShown() ? Kind.TIMELINE_RESET : Kind.DELIVERY));
+                        position,
+                        room.getLength() - 1,
+                        omission.mayHaveBeenShown() ? Kind.TIMELINE_RESET : Kind.DELIVERY));
             }
         }
     }

@@ -54,7 +54,7 @@ public final class OriginProbes {
         HeadsExchange exchange =
                 exchanges.get(new Target(message.roomId(), connection.getPeer().getName()));
         if (exchange != null) {
-            exchange.handleHeads(connection, message.heads());
+            exchange.handleHeads(connection, message);
         }
     }
 
@@ -89,13 +89,17 @@ public final class OriginProbes {
             requestAlarm.wakeAt(Math.max(scheduler.getNow(), nextRequestMillis));
         }
 
-        void handleHeads(Connection connection, List<Head> heads) {
+        void handleHeads(Connection connection, Message.Heads message) {
             if (awaitsHeads) {
                 awaitsHeads = false;
                 requestConnection = null;
+                List<Head> heads = message.heads();
                 List<EventId> headIds = heads.stream().map(Head::id).toList();
                 activeProbes.forEach(probe -> probe.holdings = new OriginProbe.Holdings(
-                        connection.getId(), headIds, countReceivedEvents(heads, probe.initialLength)));
+                        connection.getId(),
+                        headIds,
+                        countReceivedEvents(heads, probe.initialLength),
+                        message.hasRecoveredOwnEvents()));
             }
         }
 

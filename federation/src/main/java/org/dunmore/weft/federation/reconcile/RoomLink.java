@@ -217,7 +217,7 @@ public final class RoomLink {
             case HeadsRequest _ -> {
                 boolean permitted = state.isMember();
                 List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
-                source.sendMessage(new Heads(roomId, heads));
+                source.sendMessage(new Heads(roomId, heads, permitted && room.hasRecoveredOwnEvents()));
                 return HeadsBuilder.estimateCost(room, heads);
             }
             case Heads heads -> {

@@ -184,7 +184,12 @@ public sealed interface Message {
 
     record HeadsRequest(RoomId roomId) implements RoomMessage {}
 
-    record Heads(RoomId roomId, List<Head> heads) implements RoomMessage {}
+    /** {@code hasRecoveredOwnEvents} says whether the sender has imported events of its own in this room since its start */
+    record Heads(RoomId roomId, List<Head> heads, boolean hasRecoveredOwnEvents) implements RoomMessage {
+        public Heads(RoomId roomId, List<Head> heads) {
+            this(roomId, heads, false);
+        }
+    }
 
     /** Answers a message about a room of which the sender holds nothing. */
     record UnknownRoom(RoomId roomId) implements RoomMessage {}

@@ -119,7 +119,12 @@ public final class MessageCodec {
             case Credit m -> writeHeader(31, m, out).writeVarint(m.streamId()).writeVarint(m.byteCount());
             case RemovalHint m -> writeHeader(21, m, out).writeString(m.writerName());
             case HeadsRequest m -> writeHeader(22, m, out);
-            case Heads m -> writeHeader(23, m, out).writeList(m.heads(), Head::write);
+            case Heads m -> {
+                writeHeader(23, m, out).writeList(m.heads(), Head::write);
+                if (m.hasRecoveredOwnEvents()) {
+                    out.writeBoolean(true);
+                }
+            }
             case UnknownRoom m -> writeHeader(24, m, out);
             case RoomProof m ->
                 writeHeader(25, m, out)
@@ -265,7 +270,7 @@ public final class MessageCodec {
             case 31 -> new Credit(RoomId.read(in), in.readVarint(), in.readVarint());
             case 21 -> new RemovalHint(RoomId.read(in), in.readString(Identifiers.MAX_BYTES, "server name"));
             case 22 -> new HeadsRequest(RoomId.read(in));
-            case 23 -> new Heads(RoomId.read(in), readHeads(in));
+            case 23 -> new Heads(RoomId.read(in), readHeads(in), in.getRemaining() > 0 && in.readBoolean());
             case 24 -> new UnknownRoom(RoomId.read(in));
             case 25 ->
                 new RoomProof(

@@ -82,6 +82,7 @@ class MessageCodecTest {
             new Unsubscribe(room),
             new HeadsRequest(room),
             new Heads(room, heads),
+            new Heads(room, heads, true),
             new UnknownRoom(room),
             new RoomProof(room, bytes, bytes, new byte[64]),
             new RoomListRequest(3),

@@ -119,9 +119,13 @@ class HonestSealFaultTest {
         healNetwork();
     }
 
-    /** Server 1 exports six bundles before it loses their events, and server 0 imports one each minute. */
-    @Test
-    void successiveBundlesOfLostEventsVoidNothing() {
+    /**
+     * Server 1 exports six bundles before it loses their events, and the recipient imports one each minute. Server 2 reaches
+     * only server 1, which so passes its own events on to server 0.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void successiveBundlesOfLostEventsVoidNothing(int recipientIndex) {
         // The checker would also fail at a provisional seal, which is lifted and voids nothing.
         simulation.disableEventChecks();
         fixture = Fixture.createFixture(simulation, 3);
@@ -131,13 +135,17 @@ class HonestSealFaultTest {
         List<List<byte[]>> bundles = new ArrayList<>();
         for (int index = 0; index < 6; index++) {
             sendBacklog(1, 5, 100);
-            bundles.add(BundleTransport.exportBundle(fixture, 1, 0, false));
+            bundles.add(BundleTransport.exportBundle(fixture, 1, recipientIndex, false));
         }
         fixture.restartServer(1, server -> server.restoreDisk(snapshot));
         fixture.getNetwork().healNetwork();
+        if (recipientIndex == 2) {
+            fixture.splitNetwork(2);
+            fixture.getNetwork().healNetwork(simulation.selectServers(1), simulation.selectServers(2));
+        }
         for (List<byte[]> bundle : bundles) {
             simulation.runFor(60_000);
-            BundleTransport.importBundle(fixture, 0, bundle);
+            BundleTransport.importBundle(fixture, recipientIndex, bundle);
         }
         simulation.runFor(600_000);
 

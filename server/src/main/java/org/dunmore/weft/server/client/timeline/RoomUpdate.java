@@ -390,7 +390,10 @@ final class RoomUpdate {
                 if (position < getHeldEndPosition(since)) {
                     addRetraction(retraction);
                 }
-            } else if (position < since.position() && reader.access().canSee(position)) {
+            } else if (position < since.position()
+                    && since.position() <= retraction.causePosition() + 1
+                    && reader.access().canSee(position)) {
+                // A cursor beyond the cause has read this entry before, and reads the list again after a rejoin.
                 if (retraction.kind() == Retractions.Kind.DELIVERY && addsLiftedEvents) {
                     usedBytes += addLiftedEvent(position);
                 } else {

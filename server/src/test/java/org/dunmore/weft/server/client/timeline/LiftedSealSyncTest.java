@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What /sync gives when a provisional seal of Bob ends. East never fetches West's events, so all of Bob's ignore his ban. */
 class LiftedSealSyncTest extends TwoServerRoom {
@@ -70,8 +71,13 @@ class LiftedSealSyncTest extends TwoServerRoom {
         assertThat(TestUser.listIds(newClient.timeline)).hasSize(10).doesNotHaveDuplicates();
     }
 
-    @Test
-    void rejoinRepeatsNoLiftedMessage() {
+    /** A rejoin reads all retractions again, and many of them need several responses. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void rejoinRepeatsNoLiftedMessage(int retractionCount) {
+        creator.setSeal(room, "user:" + carol.id(), true);
+        carol.sendTexts(room, "sealed", retractionCount);
+        west.pullFrom(east, room);
         SyncClient client = new SyncClient(alice, room);
         setSeal(creator, true);
         List<String> texts = sendFromBob("void", 3);
