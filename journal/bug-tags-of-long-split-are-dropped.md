@@ -3,6 +3,7 @@
 - **Found** in the journal's own list of limits.
 - **Cause.** A server kept only 256 unsent tags, so that they would not compete with a heal. It kept as few of those that it had sent into a cut.
 - **Fix.** Older tags go to a backlog of 4,096, which leaves at 32 a second while the holder's link is not busy. A larger one would displace the newest tags among the holder's 8,192.
-- **Not covered.** Unsent tags are in memory, so a restart in the split drops them.
+  A tag that finds no holder is also stored until it is sent, because a restart in the split dropped it too.
+- **Not covered.** A restart drops the tags of rooms without another member, and those beyond the rate. Storing them would add two writes to sends outside any split.
 - **Test.** `LostTransactionTagTest`.
-- **Cost.** Up to 64 KiB for each holder after an isolation, at 4 kbit/s.
+- **Cost.** Up to 64 KiB for each holder after an isolation, at 4 kbit/s. The table `UNSENT_TAGS`, and two more writes for each send of an isolated server.

@@ -13,6 +13,7 @@ public enum Table {
     DATA_LOSS(0x03),
     ARCHIVED_TAGS(0x04),
     RECOVERED_TAGS(0x05),
+    UNSENT_TAGS(0x0A),
     VALUE_FILES(0x0D),
     STORE_REPAIRED(0x0C),
     RUNS(0x0B),

@@ -79,6 +79,10 @@ final class TransactionBackup {
     /** The tags of each connection that may not have arrived, at most {@link #MAX_BACKLOG_TAGS}. */
     private final Map<Connection, ArrayDeque<SentTag>> sentTags = new LinkedHashMap<>();
 
+    /** The row of each queued tag that found no holder, so that it outlasts a restart in a split. */
+    private final Map<Tag, Long> rowNumbers = new HashMap<>();
+
+    private long nextRowNumber;
     private boolean sendScheduled;
     private boolean hasRecoveredTags;
 
@@ -94,6 +98,7 @@ final class TransactionBackup {
             hasRecoveredTags = true;
             return false;
         });
+        loadUnsentTags();
     }
 
     /** The tag leaves after the same sync as its event, so that both share a packet. */
@@ -188,7 +193,11 @@ final class TransactionBackup {
                 if (!holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty()) {
                     return tags.add(tag);
                 }
-                return tag.room.getServers().getJoinedServers().size() <= 1 && unsharedTags.add(tag);
+                if (tag.room.getServers().getJoinedServers().size() <= 1) {
+                    return unsharedTags.add(tag);
+                }
+                storeUnsentTag(tag);
+                return false;
             });
             sendTags(tags, holders);
         }
@@ -226,6 +235,7 @@ final class TransactionBackup {
         long now = context.scheduler().getNow();
         Map<Connection, ByteWriter> batches = new LinkedHashMap<>();
         for (Tag tag : tags) {
+            deleteUnsentTag(tag);
             for (Connection target : requireNonNull(holders.get(tag.room))) {
                 batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
                         .writeLong(tag.maskedKey)
@@ -260,11 +270,53 @@ final class TransactionBackup {
     private void moveExcessToBacklog(ArrayDeque<Tag> tags, int maxCount) {
         while (tags.size() > maxCount) {
             if (backlogTags.size() == MAX_BACKLOG_TAGS) {
-                backlogTags.remove();
+                deleteUnsentTag(backlogTags.remove());
             }
             backlogTags.add(tags.remove());
             scheduleBacklog();
         }
+    }
+
+    private void loadUnsentTags() {
+        List<byte[]> orphanKeys = new ArrayList<>();
+        context.store().scanPrefix(Table.UNSENT_TAGS.createKey(), (key, value) -> {
+            long rowNumber = new ByteReader(key, 1, key.length).readLong();
+            nextRowNumber = rowNumber + 1;
+            ByteReader in = new ByteReader(value);
+            Room room = context.rooms().findRoom(in.readInt());
+            if (room == null) {
+                return orphanKeys.add(key);
+            }
+            waitingTags.add(new Tag(room, in.readLong(), in.readLong()));
+            rowNumbers.put(waitingTags.getLast(), rowNumber);
+            return true;
+        });
+        orphanKeys.forEach(context.store()::delete);
+        moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
+    }
+
+    private void storeUnsentTag(Tag tag) {
+        if (rowNumbers.putIfAbsent(tag, nextRowNumber) == null) {
+            context.store()
+                    .put(
+                            createRowKey(nextRowNumber++),
+                            new ByteWriter()
+                                    .writeInt(tag.room.getNumber())
+                                    .writeLong(tag.maskedKey)
+                                    .writeLong(tag.maskedEvent)
+                                    .toByteArray());
+        }
+    }
+
+    private void deleteUnsentTag(Tag tag) {
+        Long rowNumber = rowNumbers.remove(tag);
+        if (rowNumber != null) {
+            context.store().delete(createRowKey(rowNumber));
+        }
+    }
+
+    private static byte[] createRowKey(long rowNumber) {
+        return Table.UNSENT_TAGS.startKey().writeLong(rowNumber).toByteArray();
     }
 
     private void scheduleBacklog() {
@@ -282,7 +334,10 @@ final class TransactionBackup {
             }
             entry.getValue().reversed().stream()
                     .takeWhile(sent -> !isDelivered(sent, connection))
-                    .forEach(sent -> waitingTags.addFirst(sent.tag));
+                    .forEach(sent -> {
+                        waitingTags.addFirst(sent.tag);
+                        storeUnsentTag(sent.tag);
+                    });
             moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
             return true;
         });

@@ -10,7 +10,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A retry creates a second event if its server has recovered the first event without its tag. */
 class LostTransactionTagTest {
@@ -19,14 +19,18 @@ class LostTransactionTagTest {
 
     /** Without a delay, the tags go into a connection that has not yet timed out. */
     @ParameterizedTest
-    @ValueSource(longs = {60_000, 0})
-    void tagsOfALongSplitSurviveALaterRestore(long sendDelayMillis) {
+    @CsvSource({"60000, false", "0, false", "60000, true"})
+    void tagsOfALongSplitSurviveALaterRestore(long sendDelayMillis, boolean restartsInSplit) {
         SimulatedServer.Snapshot snapshot = server.takeSnapshot();
         fixture.splitNetwork(1);
         fixture.simulation().runFor(sendDelayMillis);
         List<EventId> eventIds =
                 IntStream.range(0, 1000).mapToObj(this::sendTransaction).toList();
         fixture.simulation().runFor(60_000 - sendDelayMillis);
+        if (restartsInSplit) {
+            fixture.simulation().runFor(5000);
+            fixture.restartServer(1, _ -> {});
+        }
         fixture.getNetwork().healNetwork();
         fixture.awaitConvergence(0, 1);
         fixture.simulation().runFor(60_000);
