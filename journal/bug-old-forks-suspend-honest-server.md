@@ -6,8 +6,9 @@ Found by the core tester. A new member suspended a server for 128 s for the fork
 
 **Fix.** Up to 32 forks, the count that already separates restores from a flood, a suspension lasts at most 2 s.
 
-**Open.** Over 32 forks still count as a flood. Their age cannot be proven: their origin chooses the timestamps, and can merge them itself.
+Over 32 forks then still counted as a flood, and a pack with them as invalid. Their age cannot be proven: their origin chooses the timestamps, and can merge them itself.
+So the history for a join has an allowance of its own, 256 forks for each source. A member that gets the 33rd fork later still puts its origin on probation for an hour.
 
-**Tests.** `SlowPeerTest.newMemberFollowsAServerWithOldForks`; `newMemberFollowsAServerWithVeryManyOldForks` is expected to fail.
+**Tests.** `SlowPeerTest.newMemberFollowsAServerWithOldForks`, `newMemberFollowsAServerWithVeryManyOldForks`. The second used to fail in its set-up, whose 40 restores within minutes are a flood to the old member too. They are now an hour apart.
 
-**Cost.** An attacker that pauses for 2 s gets up to 64 of its own forks into a server before the suspension of an hour.
+**Cost.** An attacker that pauses for 2 s gets up to 64 of its own forks into a server before the suspension of an hour, and 256 more into a server that joins through it.

@@ -13,9 +13,10 @@ The rate halves each time, the delay grows with the size of the source's site, a
 **Fix.** A stream that its subscriber has closed counts like one that a cut has ended, which also covers a stream that yields, a restart and an ended join.
 That alone failed at 20 Mbit/s with a round trip of 600 ms: a warm connection carries a whole window before the first pack is stored, which is more than a cut excuses.
 So after an outage the subscriber also starts with credit for one pack, and adds the size of each stored pack.
+On real servers the wait then still grew to the 30 s that a cut may cost. It is now 8 s after a stream that delivered an eighth of what it lost.
 
 **Tests.** `FullDiskTest.transferResumesAfterEachOfManyStorageOutages`, on four links.
 
-**Cost.** A hostile peer gets by unsubscribing what it could already get by reconnecting: 256 KiB in 30 s. After about ten outages that each let one pack through, the wait is up to 30 s.
+**Cost.** A hostile peer gets by unsubscribing what it could already get by reconnecting: 256 KiB in 30 s. After about ten outages that each let one pack through, the wait is up to 8 s. A hostile peer that claims progress gets that interval until it has claimed the whole room.
 
 **Release d310361.** It does not have the bug: no wait exceeds 2.2 s. This is a regression of 33a3489.

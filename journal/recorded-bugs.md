@@ -18,10 +18,6 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | [Delivery within a side just after a cut](tree-repair.md) | `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACut` | 3.7 to 4.7 s on 8 seeds, for 2.9 |
 | Joins on a congested link | `LateDeliveryTest.joinsOverACongestedLinkGetAResponseWithinAMinute` | 19 of 79 have no response after 60 s. The last comes after 113 s, and 27 fail. Random seeds 1911 and 70984 also leave a join without a response; the test runs them last. That they have the same cause is not confirmed |
 | Large gaps from many peers restart streams | `LateDeliveryTest.largeGapsFromManyPeersCrossTheLinkOnce` | 40 peers send 2.7 copies. With 12 peers, or if imports cost no time, 1.06 copies |
-| A join with only a hostile source | `HostileJoinSourceTest.joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent` | No response after 120 s |
-| A join through a server that is 20 s old | `IdleDirectoryTest.joinThroughANewServerSucceeds` | "No server is reachable" on 9 of 400 seeds; 34 is the first |
-| Three withholding members confirm a leave | `WithheldLeaveTest.lastEventsReachAnHonestMemberAlthoughThreeHostileOnesConfirmedThem` | The honest members lack it 60 s after the heal |
-| [A removed server is never told](read-rights.md) | `UnreportedRoomTest.serverLearnsOfItsDroppedJoinFromAMemberThatLacksTheSignature` | It regards itself as joined after 10 minutes |
 
 ## Cost of hostile input
 

@@ -21,10 +21,11 @@ public final class ForkFloods {
     }
 
     /** Returns whether the room has stored such a fork of {@code key}, from any peer, within the last hour. */
-    public boolean isFlooding(ServerKey key, long now) {
+    public boolean isFlooding(ServerKey key, boolean isJoined, long now) {
+        int maxBranchCount = isJoined ? RoomBudget.MAX_OWN_FORKS_PER_PACK : RoomBudget.MAX_HISTORICAL_FORKS;
         for (; checkedBranchCount < room.getChains().getBranchCount(); checkedBranchCount++) {
             Origin origin = room.getChains().getBranch(checkedBranchCount).getOrigin();
-            if (origin.getBranches().size() > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
+            if (origin.getBranches().size() > maxBranchCount) {
                 lastForkMillis.put(origin.getCertificate().key(), now);
             }
         }

@@ -8,13 +8,17 @@ public final class RoomBudget {
     public static final int FREE_OWN_FORKS = 4;
 
     public static final int MAX_OWN_FORKS_PER_PACK = 32;
+
+    /** A join fetches the forks of all past restores. */
+    public static final int MAX_HISTORICAL_FORKS = 256;
+
     public static final int FORK_TIPS_PER_INTERVAL = 64;
     public static final long MERGE_INTERVAL_MILLIS = 10_000;
 
     private static final long OWN_FORK_EXPIRY_MILLIS = 3_600_000;
     private static final long MAX_FORK_DELAY_MILLIS = 3_600_000;
 
-    /** A new member receives the forks of all past restores at once, so up to a pack's limit they prove nothing. */
+    /** A member that was away receives the forks of several restores at once, so up to a pack's limit they prove nothing. */
     private static final long MAX_UNPROVEN_FORK_DELAY_MILLIS = 2000;
 
     /** Leaves half of P4's 60 s to the transfer. */
@@ -31,6 +35,7 @@ public final class RoomBudget {
     private String evidence = "";
     private long ownForkCount;
     private long lastOwnForkMillis;
+    private int historicalForkCount;
     private int forkTipCount;
     private long mergeIntervalEnd = Scheduler.DISTANT_PAST;
 
@@ -67,6 +72,13 @@ public final class RoomBudget {
     public boolean recordReplay(long byteCount, long now) {
         replayedBytes.spendTokens(now, (double) byteCount);
         return replayedBytes.getAvailableMillis(now) > now;
+    }
+
+    /** Takes forks of the peer's own chain in the history for a join, and returns how many exceed the limit for those. */
+    public int excuseHistoricalForks(int count) {
+        int excusedCount = Math.min(count, MAX_HISTORICAL_FORKS - historicalForkCount);
+        historicalForkCount += excusedCount;
+        return count - excusedCount;
     }
 
     /** Counts forks that the peer delivered in its own chain. Beyond the free ones, each doubles the delay. */

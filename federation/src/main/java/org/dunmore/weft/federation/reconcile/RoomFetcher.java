@@ -28,6 +28,7 @@ final class RoomFetcher implements Subscription.Listener {
 
     private final FetchScheduler scheduler;
     private final Dissemination tree;
+    private final LocalRoom local;
     private final ReadRights rights;
     private final ForkFloods forkFloods;
 
@@ -45,6 +46,7 @@ final class RoomFetcher implements Subscription.Listener {
         this.streams = streams;
         this.linksByPeer = linksByPeer;
         this.tree = tree;
+        this.local = local;
         rights = local.rights();
         forkFloods = new ForkFloods(local.room());
     }
@@ -154,7 +156,7 @@ final class RoomFetcher implements Subscription.Listener {
     public boolean checkForkFlood(Peer peer, long now) {
         // Another server may hold a former key of the peer.
         ServerKey key = peer.findCurrentKey();
-        boolean flooded = key != null && forkFloods.isFlooding(key, now);
+        boolean flooded = key != null && forkFloods.isFlooding(key, local.isJoined(), now);
         if (flooded) {
             peer.recordProvenFault(now);
         }

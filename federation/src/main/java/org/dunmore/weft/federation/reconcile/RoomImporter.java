@@ -91,7 +91,8 @@ final class RoomImporter {
         if (authorizingStream == null) {
             packImport.verifyEvents();
             ownForkCount = packImport.countForks(stream.getServerName());
-            if (ownForkCount > RoomBudget.MAX_OWN_FORKS_PER_PACK) {
+            if (ownForkCount
+                    > (local.isJoined() ? RoomBudget.MAX_OWN_FORKS_PER_PACK : RoomBudget.MAX_HISTORICAL_FORKS)) {
                 throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
             }
             authorizingStream = stream;

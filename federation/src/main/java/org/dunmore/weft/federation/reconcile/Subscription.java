@@ -354,6 +354,9 @@ public final class Subscription implements InboundStream.Listener {
         }
         // Extensions of stored forks cost as much as new forks.
         int chargedCount = floodsForks ? Math.max(ownForkCount, forkTipCount) : ownForkCount;
+        if (joinCallback != null && !floodsForks) {
+            chargedCount = budget.excuseHistoricalForks(chargedCount);
+        }
         if (chargedCount > 0) {
             budget.recordOwnForks(local.getNow(), chargedCount);
         }

@@ -169,8 +169,8 @@ class FullDiskTest {
             int length = room.getServer(1).findRoom(room.roomId()).getLength();
             simulation.runUntil(
                     () -> room.getServer(1).findRoom(room.roomId()).getLength() > length,
-                    30_000,
-                    () -> "no event within 30 s of free space at length " + length);
+                    15_000,
+                    () -> "no event within 15 s of free space at length " + length);
             room.getServer(1).getProcess().setStorageAvailable(false);
             simulation.runFor(2000);
             room.getServer(1).getProcess().setStorageAvailable(true);

@@ -17,7 +17,6 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 and P7: throttles, cuts, slow links and restores do not make an honest peer count as hostile. Times are simulated. */
 class SlowPeerTest {
@@ -159,19 +158,19 @@ class SlowPeerTest {
 
     @Test
     void newMemberFollowsAServerWithOldForks() {
-        joinAfterRestores(20);
+        joinAfterRestores(20, 0);
     }
 
     @Test
-    @ExpectedToFail("over 32 forks of a server's own chain count as a flood, however old they are")
     void newMemberFollowsAServerWithVeryManyOldForks() {
-        joinAfterRestores(40);
+        joinAfterRestores(40, 3_600_000);
     }
 
-    private static void joinAfterRestores(int restoreCount) {
+    private static void joinAfterRestores(int restoreCount, long intervalMillis) {
         Simulation simulation = new Simulation(1, 3);
         Fixture fixture = Fixture.createFixture(simulation, 2);
         for (int count = 0; count < restoreCount; count++) {
+            simulation.runFor(intervalMillis);
             SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
             fixture.awaitEvent(1, fixture.sendMessage(0));
             fixture.splitNetwork(0);

@@ -123,11 +123,7 @@ public final class MembershipEndpoints {
                 .prepareJoin(roomId, session.userId(), candidateServers)
                 .thenAccept(room -> {
                     routes.requireValidToken(session.tokenHash());
-                    String reason = parseReason(request);
-                    if (!RoomAccess.isJoined(room, session.userId())) {
-                        memberships.changeMembership(room, session.userId(), session.userId(), Membership.JOIN, reason);
-                    }
-                    memberships.confirmJoin(roomId, session.userId());
+                    memberships.joinRoom(room, session.userId(), parseReason(request));
                 });
         memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);
         return outcome.thenApply(

@@ -86,14 +86,11 @@ public final class Memberships {
         return pendingJoins.failIfLeft(userId, deferredLeaves.suspendLeave(roomId, userId, history), Room::getId);
     }
 
-    CompletableFuture<Void> joinRoom(
-            RoomId roomId, String userId, List<String> candidateServers, @Nullable String reason) {
-        return prepareJoin(roomId, userId, candidateServers).thenAccept(room -> {
-            if (!RoomAccess.isJoined(room, userId)) {
-                changeMembership(room, userId, userId, Membership.JOIN, reason);
-            }
-            confirmJoin(roomId, userId);
-        });
+    void joinRoom(Room room, String userId, @Nullable String reason) {
+        if (!RoomAccess.isJoined(room, userId)) {
+            changeMembership(room, userId, userId, Membership.JOIN, reason);
+        }
+        confirmJoin(room.getId(), userId);
     }
 
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
