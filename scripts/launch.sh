@@ -43,6 +43,12 @@ case ${1-} in
     exec "$JAVA_HOME/bin/java" "${lab_options[@]}" "${options[@]}" -cp "$lab_classpath" org.dunmore.weft.lab.LabMain "$@"
     ;;
   prepare)
+    if (($# > 1)); then
+      echo 'Usage: weft prepare'
+      echo 'Records a cache that shortens each start. It takes no options.'
+      [[ $2 == --help || $2 == -h ]] || exit 2
+      exit
+    fi
     # Records the cache, which is valid only for this Java runtime and these jar files with their modification times.
     training_directory=$(mktemp -d)
     trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT

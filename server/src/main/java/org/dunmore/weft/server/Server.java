@@ -79,28 +79,35 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    /** Retries until the disk works again. Returns false if the server was stopped first. */
+    /** Retries until the disk works and the ports are free. Returns false if the server was stopped first. */
     private boolean rebuildInstance() {
         RuntimeException cause = instance.getFailure().join();
         LOG.error("closed all connections; reloading from data_directory until that succeeds", cause);
         while (true) {
-            try (var _ = new OutageResponder(setup, instance.getAddresses())) {
-                if (stopRequested
-                        .thenApply(_ -> true)
-                        .completeOnTimeout(false, REBUILD_DELAY_SECONDS, TimeUnit.SECONDS)
-                        .join()) {
+            try {
+                if (awaitStopRequest()) {
                     return false;
                 }
-            }
-            try {
                 instance = ServerInstance.openInstance(setup, decorator);
                 return true;
-            } catch (StorageException e) {
+            } catch (RuntimeException e) {
                 if (!Objects.equals(e.getMessage(), cause.getMessage())) {
-                    LOG.error("{}", e.getMessage());
+                    LOG.error("the reload failed: {}", e.getMessage(), e instanceof StorageException ? null : e);
                 }
                 cause = e;
             }
+        }
+    }
+
+    /** Answers requests with 503 for the rebuild delay, which also passes if the responder cannot start. */
+    private boolean awaitStopRequest() {
+        CompletableFuture<Boolean> isStopped =
+                stopRequested.thenApply(_ -> true).completeOnTimeout(false, REBUILD_DELAY_SECONDS, TimeUnit.SECONDS);
+        try (var _ = new OutageResponder(setup, instance.getAddresses())) {
+            return isStopped.join();
+        } catch (RuntimeException e) {
+            LOG.debug("cannot answer requests during the reload", e);
+            return isStopped.join();
         }
     }
 }

@@ -57,8 +57,13 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private ServerInstance(ServerSetup setup, ProtocolDecorator decorator) {
         this.decorator = decorator;
         this.setup = setup;
-        database = new Database(setup.config().dataDirectory());
         eventLoop = Sockets.createEventLoop(pollInterval);
+        try {
+            database = new Database(setup.config().dataDirectory());
+        } catch (RuntimeException e) {
+            Sockets.stopEventLoop(eventLoop);
+            throw e;
+        }
         committer = new GroupCommitter(database, eventLoop, this);
     }
 

@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server does not learn of a room, a removal or a server although a peer that it can reach knows of it. */
 class UnreportedRoomTest {
@@ -61,19 +62,26 @@ class UnreportedRoomTest {
                 () -> "server 2 regards itself as joined");
     }
 
-    /** Before that contact it has the disk and the input of a new server (journal/unavoidable-limits.md). */
+    @Test
+    @ExpectedToFail("before its first contact, it has the disk and the input of a new server")
+    void wipedServerWithoutSeedsAnswersOnlyWithItsRooms() {
+        Fixture fixture = wipeServerWithoutSeeds();
+
+        fixture.simulation()
+                .runUntil(
+                        () -> fixture.getServer(1).getNode().getRecovery().isReady(null),
+                        Simulation.CONVERGENCE_MILLIS,
+                        () -> "server 1 still waits");
+
+        assertThat(fixture.getServer(1).findRoom(fixture.roomId()))
+                .as("the room at the first answer")
+                .isNotNull();
+    }
+
     @Test
     void wipedServerWithoutSeedsAnswersOnlyWithItsRoomsFromItsFirstContact() {
-        Simulation simulation = new Simulation(1, 2);
-        simulation.getServer(0).setSeeds(simulation.selectServers(1));
-        simulation.getServer(1).setSeeds(List.of());
-        simulation.getServer(0).setMetered(true);
-        Fixture fixture = Fixture.createFixture(simulation, 2);
-        fixture.getServer(1).kill();
-        simulation.runFor(600_000);
-        fixture.getServer(1).wipeDisk();
-        fixture.getServer(1).start();
-
+        Fixture fixture = wipeServerWithoutSeeds();
+        Simulation simulation = fixture.simulation();
         RoomRecovery recovery = fixture.getServer(1).getNode().getRecovery();
 
         simulation.runUntil(
@@ -86,5 +94,18 @@ class UnreportedRoomTest {
         assertThat(fixture.getServer(1).findRoom(fixture.roomId()))
                 .as("the room at the first answer after the contact")
                 .isNotNull();
+    }
+
+    private static Fixture wipeServerWithoutSeeds() {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getServer(0).setSeeds(simulation.selectServers(1));
+        simulation.getServer(1).setSeeds(List.of());
+        simulation.getServer(0).setMetered(true);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.getServer(1).kill();
+        simulation.runFor(600_000);
+        fixture.getServer(1).wipeDisk();
+        fixture.getServer(1).start();
+        return fixture;
     }
 }

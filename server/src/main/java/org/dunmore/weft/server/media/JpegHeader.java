@@ -12,7 +12,7 @@ import javax.imageio.stream.ImageInputStream;
 import org.dunmore.weft.server.media.FileRangeInput.Range;
 
 /**
- * What a thumbnail needs of a JPEG file, and ImageIO does not report.
+ * What a thumbnail needs of a JPEG file, and ImageIO does not report. Other formats are described in the same terms.
  *
  * @param hasSeveralScans whether the decoder keeps the coefficients of the whole image in memory
  * @param orientation the Exif orientation, from 1 to 8
@@ -90,7 +90,7 @@ record JpegHeader(boolean hasSeveralScans, int orientation, List<Range> decodedR
         }
     }
 
-    private static int readOrientation(ByteBuffer tiff) {
+    static int readOrientation(ByteBuffer tiff) {
         try {
             tiff.order(tiff.get(0) == 'I' ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN);
             int directoryOffset = tiff.getInt(4);

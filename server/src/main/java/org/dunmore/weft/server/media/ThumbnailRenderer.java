@@ -55,12 +55,12 @@ final class ThumbnailRenderer {
             }
             ImageReader reader = ImageIO.getImageReadersByFormatName(format).next();
             try {
-                JpegHeader header = format.equals("jpeg") ? JpegHeader.read(input) : JpegHeader.DEFAULT;
-                reader.setInput(
-                        new FileRangeInput(
-                                input, format.equals("png") ? PngChunks.selectRanges(input) : header.decodedRanges()),
-                        true,
-                        true);
+                JpegHeader header = switch (format) {
+                    case "jpeg" -> JpegHeader.read(input);
+                    case "png" -> PngChunks.readHeader(input);
+                    default -> JpegHeader.DEFAULT;
+                };
+                reader.setInput(new FileRangeInput(input, header.decodedRanges()), true, true);
                 requireDecodableSize(reader.getWidth(0), reader.getHeight(0), header);
                 thumbnail = decodeImage(reader, header.orientation(), size);
             } catch (IOException | RuntimeException e) {

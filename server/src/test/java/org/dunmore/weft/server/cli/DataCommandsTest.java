@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.server.ProtocolDecorator;
@@ -23,6 +24,8 @@ import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.StoredRows;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class DataCommandsTest extends FederationFixture {
@@ -102,8 +105,9 @@ class DataCommandsTest extends FederationFixture {
         assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContaining("does not match its hash");
     }
 
-    @Test
-    void anInternalErrorDiscardsTheUnfinishedTaskAndTheServerRecovers() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInternalErrorDiscardsTheUnfinishedTaskAndTheServerRecovers(boolean failsFirstReload) throws Exception {
         JsonNode expected = getSummary("north");
         federation.stopServer("north");
         AtomicBoolean armed = new AtomicBoolean();
@@ -115,7 +119,15 @@ class DataCommandsTest extends FederationFixture {
                     }
                     return method.invoke(node, arguments);
                 });
-        try (var _ = Server.start(ServerConfig.load(federation.getConfigFile("north")), new SystemTime(), decorator)) {
+        AtomicInteger loadCount = new AtomicInteger();
+        ProtocolDecorator failingDecorator = (node, setup) -> {
+            if (loadCount.incrementAndGet() == 2 && failsFirstReload) {
+                throw new IllegalStateException("injected into the reload");
+            }
+            return decorator.decorateNode(node, setup);
+        };
+        try (var _ = Server.start(
+                ServerConfig.load(federation.getConfigFile("north")), new SystemTime(), failingDecorator)) {
             armed.set(true);
             waitUntil(() ->
                     String.valueOf(catchThrowable(() -> getSummary("north"))).contains("recovering"));

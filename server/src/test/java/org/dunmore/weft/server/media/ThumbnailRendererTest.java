@@ -104,6 +104,22 @@ class ThumbnailRendererTest {
                 .isGreaterThan(200);
     }
 
+    @Test
+    void exifOrientationOfAPngFileIsApplied() throws IOException {
+        byte[] image = encodeImage("png", 80, 40);
+        int headerBytes = 33;
+        byte[] exifChunk =
+                HexFormat.of().parseHex("00000016655849664d4d002a00000008000101120003000000010006000000000000");
+        BufferedImage thumbnail = renderImage(
+                new ByteWriter()
+                        .writeBytes(image, 0, headerBytes)
+                        .writeBytes(exifChunk)
+                        .writeBytes(image, headerBytes, image.length - headerBytes)
+                        .toByteArray(),
+                ThumbnailSize.SCALE_320);
+        assertThat(thumbnail.getData().getBounds()).isEqualTo(new Rectangle(40, 80));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"0000", "20", "ffff", "ff00", "41ff00c0"})
     void paddingBetweenJpegSegmentsIsSkipped(String paddingHex) throws IOException {
