@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
@@ -89,6 +90,25 @@ public final class LastServers {
         }
         positionsByServer.remove(serverName);
         return positionsByServer;
+    }
+
+    /** Returns whether {@code event} is a join before which no sender of its parents was joined, as in an empty room. */
+    static boolean mayReopenRoom(Room room, StoredEvent event) {
+        String sender = event.getSender();
+        return event.isAccepted()
+                && event.getBody().type().equals(EventTypes.MEMBER)
+                && sender.equals(event.getBody().stateKey())
+                && IntStream.of(event.getParentPositions())
+                        .noneMatch(position -> isJoined(
+                                room,
+                                event.getFrontierBefore(),
+                                room.getEvent(position).getSender()))
+                && isJoined(room, event.getFrontierAfter(), sender);
+    }
+
+    private static boolean isJoined(Room room, int frontier, String userId) {
+        StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
+        return member != null && member.getMembership() == Membership.JOIN;
     }
 
     /** Returns the joins before which {@code serverName} had no joined user, in the order of the log. */

@@ -161,8 +161,8 @@ public final class PackBuilder {
         int[] externalPositions = externalSet.toIntArray();
 
         BitSet extended = new BitSet(events.size());
-        // The chains' signatures at a removal, or at a join rule that may drop a join, are kept, because the removed
-        // server may not read the later ones.
+        // The chains' signatures are kept at a removal, at a join rule that may drop a join, and at a join that may
+        // reopen the room, because a departed server may read that event but not the later ones.
         int removalIndex = -1;
         for (int index = 0; index < events.size(); index++) {
             int previousIndex = events.get(index).getSequence() > 1
@@ -173,6 +173,7 @@ public final class PackBuilder {
             }
             if (events.get(index).isState()
                     && (room.getServers().mayBeRemoval(events.get(index))
+                            || LastServers.mayReopenRoom(room, events.get(index))
                             || events.get(index).getBody().type().equals(EventTypes.JOIN_RULES))) {
                 removalIndex = index;
             }
@@ -203,7 +204,7 @@ public final class PackBuilder {
                     references,
                     event.getTimestamp(),
                     bodies.get(index),
-                    extended.get(index) ? null : event.getSignature()));
+                    extended.get(index) ? null : room.findSignature(event)));
         }
         List<EventId> externalIds = Arrays.stream(externalPositions)
                 .mapToObj(position -> room.getEvent(position).getId())

@@ -148,6 +148,12 @@ public final class Room {
         return log.texts;
     }
 
+    /** Returns the stored signature of {@code event}, or a new one if this server has its origin's key, or null. */
+    byte @Nullable [] findSignature(StoredEvent event) {
+        byte[] signature = event.getSignature();
+        return signature != null ? signature : registry.signOwnEvent(this, event);
+    }
+
     void retainEvent(int position) {
         log.retainRow(position);
     }

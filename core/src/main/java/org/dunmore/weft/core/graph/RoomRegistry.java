@@ -233,6 +233,13 @@ public final class RoomRegistry {
         return room.authoredBranch != null || origin == null ? room.authoredBranch : origin.getLatestBranch();
     }
 
+    /** Signs an event again, which has returned without its signature after a data loss. Returns null for another key's. */
+    byte @Nullable [] signOwnEvent(Room room, StoredEvent event) {
+        return room.getOrigin(event).equals(findOwnOrigin(room))
+                ? identity.signingKey().sign(EventCodec.getSignedBytes(event.getId()))
+                : null;
+    }
+
     /** Calls {@link Room#appendRows}, and aborts the store's writes if that or a listener fails. */
     LogRange appendRows(Room room, List<NewRow> rows) {
         try {

@@ -1,0 +1,8 @@
+# A bundle lists a join that its writer cannot prove
+
+Found by the tester of the operator's tools. Every import exited with 1, and the recipient's recovery lasted until its timeout.
+The cause and the fix are those of [bug-restored-reopener-splits-room.md](bug-restored-reopener-splits-room.md).
+
+A bundle still lists a removal that its writer cannot prove. The recipient does lack that event, so a complete comparison would be a wrong answer.
+
+**Test.** `RestoredReopenerTest.bundleForTheLastServerIsComplete`.
