@@ -70,6 +70,7 @@ public enum Table {
     INCOMPLETE_TRANSFERS(0x4C),
     BUNDLE_HEADS(0x4D),
     BUNDLE_RECEIPTS(0x4E),
+    FIRST_DESCRIPTORS(0x4F),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

@@ -1,14 +1,19 @@
 package org.dunmore.weft.federation.bundle;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.gateway.InviteWithdrawals;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Message;
@@ -34,7 +39,10 @@ public final class BundleExport {
     /** The rooms that the recipient has left, if it has ever reported a loss. It may not read their later erasure events. */
     private final ArrayDeque<RoomId> proofRoomIds = new ArrayDeque<>();
 
-    private final int inviteCount;
+    /** The invites that the bundle carries or withdraws. */
+    private final Set<EventId> inviteIds = new HashSet<>();
+
+    private int inviteCount;
     private final boolean recipientHadLoss;
     private int proofCursor;
     private @Nullable OfflinePackExport currentRoom;
@@ -60,7 +68,10 @@ public final class BundleExport {
         if (recipientLossId != null) {
             records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_RESPONSE, recipientLossId));
         }
-        bundles.directory.listRecords().stream()
+        // The recipient's first descriptor shows it a wipe, also after its new disk has replaced that descriptor here.
+        Stream.concat(
+                        Stream.ofNullable(bundles.directory.findFirstRecord(serverName)),
+                        bundles.directory.listRecords().stream())
                 .gather(Gatherers.windowFixed(DirectoryRecords.MAX_RECORDS))
                 .forEach(batch -> records.add(BundleRecord.fromMessage(new DirectoryRecords(batch))));
         bundles.receipts.listOwnAnswers(serverName).stream()
@@ -73,6 +84,9 @@ public final class BundleExport {
         List<Message> invites = bundles.memberEvents.collectPendingInvites(
                 serverName, message -> bundles.receipts.findPeerAnswer(serverName, message));
         invites.forEach(invite -> records.add(BundleRecord.fromMessage(invite)));
+        invites.stream()
+                .filter(Message.Invite.class::isInstance)
+                .forEach(invite -> inviteIds.add(((Message.Invite) invite).eventId()));
         inviteCount = invites.size();
     }
 
@@ -142,6 +156,13 @@ public final class BundleExport {
     private void examineRoom(RoomReplica replica) {
         if (recipientHadLoss && !replica.isMember(serverName)) {
             proofRoomIds.add(replica.getRoom().getId());
+        }
+        for (Message.Invite withdrawal : InviteWithdrawals.listWithdrawals(replica.getRoom(), serverName)) {
+            if (!inviteIds.contains(withdrawal.eventId())
+                    && bundles.receipts.findPeerAnswer(serverName, withdrawal) == null) {
+                records.add(BundleRecord.fromMessage(withdrawal));
+                inviteCount++;
+            }
         }
         OfflinePackExport export = wholeHistory
                 ? OfflinePackExport.openExport(replica, serverName, List.of(), new int[0])

@@ -133,12 +133,8 @@ public final class BundleImport {
         finishRoom();
         unreadRoomIds.forEach(roomId -> incompleteRooms.add(new IncompleteRoom(roomId.toString(), "not read")));
         unreadRoomIds.clear();
-        if (writerName != null) {
-            Peer writer = bundles.directory.getPeer(writerName);
-            bundles.recovery.detectReturnedEvents(writer, listedRoomIds);
-            if (failure == null && incompleteRooms.isEmpty()) {
-                bundles.recovery.recordBundleComparison(writer, answeredLossId, listedRoomIds);
-            }
+        if (writerName != null && failure == null && incompleteRooms.isEmpty()) {
+            bundles.recovery.recordBundleComparison(getWriter(), answeredLossId, listedRoomIds);
         }
         return new Report(
                 writerName,
@@ -149,6 +145,10 @@ public final class BundleImport {
                 inviteCount,
                 refusedInviteCount,
                 List.copyOf(incompleteRooms));
+    }
+
+    private Peer getWriter() {
+        return bundles.directory.getPeer(requireNonNull(writerName));
     }
 
     private void applyRecord(BundleRecord record) {
@@ -226,7 +226,12 @@ public final class BundleImport {
 
     private void applyMessage(String writer, Message message) {
         switch (message) {
-            case DirectoryRecords records -> bundles.directory.handleRecords(records);
+            case DirectoryRecords records -> {
+                bundles.directory.handleRecords(records);
+                if (bundles.directory.hasDescriptorOfOtherDisk()) {
+                    bundles.recovery.handleDescriptorOfOtherDisk();
+                }
+            }
             case Invite _, InviteUpdate _, Message.InviteRedaction _ -> {
                 InviteStatus status = bundles.receipts.applyOnce(writer, message);
                 if (status == InviteStatus.INBOX_FULL) {
@@ -271,7 +276,11 @@ public final class BundleImport {
     }
 
     private void advancePack(OfflinePackImport pack) {
-        if (!pack.runSlice()) {
+        boolean hasWork = pack.runSlice();
+        // The loss is stored in the batch of the returned events, because a later start cannot tell them from its own.
+        bundles.recovery.detectReturnedEvents(
+                getWriter(), requireNonNull(currentRoom).roomId());
+        if (!hasWork) {
             currentPack = null;
             packFailure = pack.getFailure();
             newEventCount += pack.getNewCount();
@@ -285,6 +294,7 @@ public final class BundleImport {
             return;
         }
         Room room = bundles.context.rooms().findRoom(heads.roomId());
+        bundles.recovery.detectReturnedEvents(getWriter(), heads.roomId());
         if (room != null) {
             bundles.holdings.storeHeads(room, requireNonNull(writerName), heads.heads());
         }

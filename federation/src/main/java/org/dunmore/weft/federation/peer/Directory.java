@@ -60,6 +60,7 @@ public final class Directory {
     private final Set<ServerKey> revokedKeys = new HashSet<>();
     private long digest;
     private int version;
+    private boolean hasDescriptorOfOtherDisk;
 
     Directory(NodeContext context, Listener listener) {
         this.context = context;
@@ -111,6 +112,16 @@ public final class Directory {
     /** Returns every encoded descriptor and revocation. */
     public List<byte[]> listRecords() {
         return List.copyOf(records.values());
+    }
+
+    /** Returns the first encoded descriptor of the server {@code name} that this disk stored, or null unless it was replaced. */
+    public byte @Nullable [] findFirstRecord(String name) {
+        return context.store().get(createFirstRecordKey(name));
+    }
+
+    /** Returns whether a descriptor of this server that this disk did not publish has arrived since the start. */
+    public boolean hasDescriptorOfOtherDisk() {
+        return hasDescriptorOfOtherDisk;
     }
 
     /** Returns a number that changes with every descriptor. */
@@ -238,6 +249,13 @@ public final class Directory {
         reader.requireEnd();
         String name = descriptor.certificate().name();
         Descriptor known = getPeer(name).descriptor;
+        if (known != null && name.equals(context.getServerName())) {
+            byte[] firstRecord = findFirstRecord(name);
+            Descriptor first = firstRecord == null
+                    ? known
+                    : Descriptor.readVerified(new ByteReader(firstRecord, 1, firstRecord.length), context.trustRoot());
+            hasDescriptorOfOtherDisk |= first.supersedes(descriptor) || descriptor.supersedes(known);
+        }
         // The hash breaks a tie, so that servers agree even if a peer signs two descriptors with one version.
         if (known == null
                 || descriptor.supersedes(known)
@@ -268,8 +286,16 @@ public final class Directory {
         return Table.REVOCATIONS.startKey().writeBytes(key.toBytes()).toByteArray();
     }
 
+    private static byte[] createFirstRecordKey(String name) {
+        return Table.FIRST_DESCRIPTORS.startKey().writeString(name).toByteArray();
+    }
+
     private void storeDescriptor(Descriptor descriptor, byte[] record) {
         String name = descriptor.certificate().name();
+        Entry current = descriptorEntries.get(name);
+        if (current != null && findFirstRecord(name) == null) {
+            context.store().put(createFirstRecordKey(name), records.get(current.hash));
+        }
         ByteWriter value = new ByteWriter();
         descriptor.certificate().writeTrusted(value);
         context.store()

@@ -26,8 +26,9 @@ final class RoomCompleteness {
         }
     }
 
-    private record OwnChain(int headPosition, int branchCount) {
-        static final OwnChain EMPTY = new OwnChain(-1, 1);
+    /** The chain of this server's current key, and the position of the last event of its other keys. */
+    private record OwnChain(int headPosition, int branchCount, int otherKeyPosition) {
+        static final OwnChain EMPTY = new OwnChain(-1, 1, -1);
     }
 
     private final RoomRegistry rooms;
@@ -87,7 +88,7 @@ final class RoomCompleteness {
         OwnChain atStart = chainsAtStart.getOrDefault(room.getId(), OwnChain.EMPTY);
         OwnChain current = getOwnChain(room);
         boolean returned = rooms.hasAuthoredSinceStart(room)
-                ? current.branchCount > atStart.branchCount
+                ? current.branchCount > atStart.branchCount || current.otherKeyPosition != atStart.otherKeyPosition
                 : !current.equals(atStart);
         return returned && everIncompleteRoomIds.add(room.getId());
     }
@@ -123,11 +124,18 @@ final class RoomCompleteness {
 
     private OwnChain getOwnChain(Room room) {
         Origin origin = rooms.findOwnOrigin(room);
+        int otherKeyPosition = room.getChains().getOrigins().stream()
+                .filter(other ->
+                        !other.equals(origin) && other.getCertificate().name().equals(rooms.getServerName()))
+                .mapToInt(other -> other.getLatestBranch().getHeadPosition())
+                .max()
+                .orElse(-1);
         return origin == null
-                ? OwnChain.EMPTY
+                ? new OwnChain(OwnChain.EMPTY.headPosition, OwnChain.EMPTY.branchCount, otherKeyPosition)
                 : new OwnChain(
                         origin.getLatestBranch().getHeadPosition(),
-                        origin.getBranches().size());
+                        origin.getBranches().size(),
+                        otherKeyPosition);
     }
 
     /** Returns whether the stored state has joined users of this server and of another. */

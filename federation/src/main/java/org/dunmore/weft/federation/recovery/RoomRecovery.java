@@ -251,11 +251,18 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     /** Records a loss if a bundle of {@code peer} has returned events that this server wrote before its start. */
-    public void detectReturnedEvents(Peer peer, Collection<RoomId> roomIds) {
-        roomIds.stream()
-                .flatMap(roomId -> Stream.ofNullable(context.rooms().findRoom(roomId)))
-                .filter(completeness::detectReturnedEvents)
-                .forEach(_ -> recordLoss(peer));
+    public void detectReturnedEvents(Peer peer, RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        if (room != null && completeness.detectReturnedEvents(room)) {
+            recordLoss(peer);
+        }
+    }
+
+    /** Suspects a wipe if the disk knew no peer at the start. A bundle has shown a descriptor of this server from another disk. */
+    public void handleDescriptorOfOtherDisk() {
+        if (startedWithoutPeers && !lossSuspected) {
+            suspectLoss();
+        }
     }
 
     /**

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,54 @@ class BundleInviteeTest {
         carryBundle(0);
 
         assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ban", "leave"})
+    void memberWithdrawsTheInviteThatItsBundleCarried(String membership) {
+        fixture.awaitEvent(1, fixture.setMembership(0, 2, "invite"));
+        carryBundle(1);
+        assertThat(canJoinOffline()).isTrue();
+        fixture.awaitEvent(1, fixture.setMembership(0, 2, membership));
+
+        carryBundle(1);
+
+        assertThat(canJoinOffline()).isFalse();
+    }
+
+    @Test
+    void memberWithdrawsAnInviteThatResolutionDropped() {
+        fixture.splitNetwork(1);
+        fixture.setMembership(0, 1, "ban");
+        fixture.setMembership(1, 2, "invite");
+        carryBundle(1);
+        assertThat(canJoinOffline()).isTrue();
+        BundleTransport.exchangeBundles(fixture, 1, 0);
+        assertThat(fixture.getMembership(0, 2)).isEqualTo(Membership.NONE);
+
+        carryBundle(0);
+
+        assertThat(canJoinOffline()).isFalse();
+    }
+
+    @Test
+    void laterInviteSurvivesTheWithdrawalOfAnEarlierOne() {
+        fixture.setMembership(0, 2, "invite");
+        fixture.awaitEvent(1, fixture.setMembership(0, 2, "leave"));
+        List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, 1, 2, false);
+        fixture.awaitEvent(1, fixture.setMembership(0, 2, "invite"));
+        carryBundle(1);
+
+        BundleTransport.importBundle(fixture, 2, lateBundle);
+
+        assertThat(canJoinOffline()).isTrue();
+    }
+
+    private boolean canJoinOffline() {
+        return fixture.getServer(2)
+                .getNode()
+                .getBundles()
+                .canAnswerInviteOffline(fixture.roomId(), fixture.getUser(2).id());
     }
 
     private void carryBundle(int writerIndex) {
