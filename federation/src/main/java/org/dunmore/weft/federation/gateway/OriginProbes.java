@@ -200,8 +200,7 @@ public final class OriginProbes {
         }
 
         private @Nullable DeliveredEvents trackDeliveries() {
-            RoomReplica replica = replicator.findReplica(exchange.room.getId());
-            return replica == null ? null : DeliveredEvents.trackServer(replica, exchange.serverName);
+            return replicator.trackDeliveries(exchange.room.getId(), exchange.serverName);
         }
 
         @Override

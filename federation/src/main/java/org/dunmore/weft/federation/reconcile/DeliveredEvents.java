@@ -12,11 +12,6 @@ public final class DeliveredEvents {
         this.startPosition = startPosition;
     }
 
-    /** Returns the record for {@code serverName}, which begins at the first call. */
-    public static DeliveredEvents trackServer(RoomReplica replica, String serverName) {
-        return replica.getImporter().trackDeliveries(serverName);
-    }
-
     public boolean containsPosition(int position) {
         return position >= startPosition && offsets.get(position - startPosition);
     }

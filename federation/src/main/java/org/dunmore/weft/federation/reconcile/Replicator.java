@@ -69,6 +69,12 @@ public final class Replicator {
         return replicas.get(roomId);
     }
 
+    /** Returns the record for {@code serverName}, which begins at the first call, or null if the room has no replica. */
+    public @Nullable DeliveredEvents trackDeliveries(RoomId roomId, String serverName) {
+        RoomReplica replica = findReplica(roomId);
+        return replica == null ? null : replica.getImporter().trackDeliveries(serverName);
+    }
+
     public Collection<RoomReplica> getReplicas() {
         return Collections.unmodifiableCollection(replicas.values());
     }
