@@ -47,6 +47,49 @@ test("a direct message never opens a room with a third person, whether joined or
   assert.deepEqual(chunk.map((event) => event.state_key).sort(), [user.id, partner.id].sort());
 });
 
+function dropCreationResponse(page) {
+  return page.route("**/createRoom", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+}
+
+test("a lost response does not make a later direct message open a room that a third person has joined", async () => {
+  const [user, partner, third] = await pages.registerUsers(0, 0, 0);
+  const page = await pages.logInUser(user);
+  await dropCreationResponse(page);
+  await startChat(page, partner.id);
+  await page.locator("form .error").waitFor();
+  const [sharedId] = (await user.callApi("GET", "/joined_rooms")).joined_rooms;
+  await user.callApi("POST", `/rooms/${sharedId}/invite`, { user_id: third.id });
+  await third.callApi("POST", `/join/${sharedId}`, {});
+  await clickButton(page, "Start chat");
+  assert.notEqual(await readOpenRoomId(page), sharedId);
+});
+
+test("a lost response does not make a later creation open a room that is in use", async () => {
+  const [user, member] = await pages.registerUsers(0, 0);
+  const page = await pages.logInUser(user);
+  await dropCreationResponse(page);
+  await page.getByText("Create a room").click();
+  await page.getByLabel("Room name").fill("Ward");
+  await clickButton(page, "Create");
+  await page.locator("form .error").waitFor();
+  const [sharedId] = (await user.callApi("GET", "/joined_rooms")).joined_rooms;
+  await user.callApi("POST", `/rooms/${sharedId}/invite`, { user_id: member.id });
+  await clickButton(page, "Create");
+  assert.notEqual(await readOpenRoomId(page), sharedId);
+});
+
+test("across a split, an unanswered invite does not block a direct message", async (context) => {
+  const [user, partner] = await pages.registerUsers(0, 1);
+  await createDirectRoom(partner, user);
+  const page = await pages.logInUser(user);
+  await page.getByText("Invite from").waitFor();
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await startChat(page, partner.id);
+  await sendText(page, "hello");
+  await findMessage(page, "hello").getByText("Saved").waitFor();
+});
+
 test("before the first sync, a direct message opens the existing chat and m.direct keeps its entries", async () => {
   const [user, partner, stranger] = await pages.registerUsers(0, 0, 0);
   const roomId = await createDirectRoom(user, partner);

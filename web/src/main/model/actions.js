@@ -1,12 +1,13 @@
 /** @import { Room } from "./room.js" */
 /** @import { TextKey } from "../text/translate.js" */
 import { callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
-import { getServerName, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { getServerName, MEMBER_TYPE, MESSAGE_TYPES, POWER_TYPE, SEAL_TYPE } from "./events.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
 
 /** @type {Map<string, string>} the transaction ID of each unconfirmed creation of a room, by its options as JSON */
 const creationIdsByOptions = new Map();
+const ACTIVITY_FILTER = JSON.stringify({ types: [MEMBER_TYPE, ...MESSAGE_TYPES] });
 
 /** An error in what the user typed. */
 export class InputError extends Error {
@@ -55,24 +56,41 @@ export async function createRoom(name, aliasText) {
   const alias = visibleText ? parseAddress("#", visibleText) : undefined;
   if (alias && alias.serverName !== getServerName(ownUserId)) throw new InputError("invalidRoomAddress");
   const publicOptions = alias && { visibility: "public", room_alias_name: alias.localPart };
-  store.selectRoom(await requestRoomCreation({ name: name.trim(), ...publicOptions }));
+  store.selectRoom(await requestRoomCreation({ name: name.trim(), ...publicOptions }, isUnused));
+}
+
+/**
+ * Returns whether the room has no message, and no member event but its creator's join.
+ * @param {string} roomId
+ */
+async function isUnused(roomId) {
+  try {
+    const page = await callApi("GET", encodePath`/rooms/${roomId}/messages?dir=b&limit=2&filter=${ACTIVITY_FILTER}`);
+    return page.chunk.length === 1;
+  } catch (error) {
+    if (requireApiError(error).isTemporary()) throw error;
+    return false;
+  }
 }
 
 /**
  * Returns the ID of the new room. A retry with the same `options` returns the room of a request whose response was lost.
  * @param {object} options the body of /createRoom
+ * @param {(roomId: string) => Promise<boolean>} isReusable whether that room, which may have changed, can still be used
  * @returns {Promise<string>}
  */
-export async function requestRoomCreation(options) {
+export async function requestRoomCreation(options, isReusable) {
   const key = JSON.stringify(options);
+  const isRetry = creationIdsByOptions.has(key);
   const transactionId = creationIdsByOptions.get(key) ?? createTransactionId();
   creationIdsByOptions.set(key, transactionId);
   const response = await callApi("POST", "/createRoom", {
     ...options,
     "org.dunmore.weft.transaction_id": transactionId,
   });
+  const isUsable = !isRetry || (await isReusable(response.room_id));
   creationIdsByOptions.delete(key);
-  return response.room_id;
+  return isUsable ? response.room_id : requestRoomCreation(options, isReusable);
 }
 
 /**

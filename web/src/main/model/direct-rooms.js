@@ -46,20 +46,24 @@ async function findDirectRoom(userId) {
 
 /**
  * Accepts a direct invite from `userId`. An invite does not list the room's members, so they are checked after the join.
+ * Returns undefined if the join fails, as it does across a split, where a new room can still be created.
  * @param {string} userId
  */
 async function joinDirectRoom(userId) {
   const room = [...store.rooms.values()].find((room) => findDirectInviter(room) === userId);
   if (!room) return undefined;
+  if (store.joins.isJoining(room.id)) throw new InputError("joinIsRunning");
   if (!(await store.joins.joinRoom(room.id, room.getName(), ""))) {
-    throw store.joins.entriesByAddress.get(room.id)?.failure ?? new InputError("joinIsRunning");
+    store.joins.removeEntry(room.id);
+    return undefined;
   }
   return (await isPrivateWith(room.id, userId)) ? room.id : undefined;
 }
 
 /** @param {string} userId */
 function createDirectRoom(userId) {
-  return requestRoomCreation({ preset: "trusted_private_chat", is_direct: true, invite: [userId] });
+  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId] };
+  return requestRoomCreation(options, (roomId) => isPrivateWith(roomId, userId));
 }
 
 /**
